@@ -53,6 +53,7 @@ pub extern "C-unwind" fn _PG_init() {
         between_commands: backend::between_commands,
         moved: backend::record_moved,
         dropping_tables: backend::partitions::before_drop,
+        before_dropping_view: backend::restores::before_dropping_view,
         before_dropping_extensions: backend::restores::before_dropping_extensions,
         dropping_extension: backend::dropping_extension,
         redefining: backend::redefinitions::record,
@@ -258,6 +259,7 @@ fn altered(call: FunctionCallInfo) {
     // Since PostgreSQL 17 a `REINDEX` comes here too, and it changes nothing that an index reads.
     if !pg::is_reindexing() {
         backend::record_write();
+        backend::column_marks::undo_changes();
         backend::definitions::altered();
         backend::build_locks::lock_redefined_indexes();
         backend::view_changes::altered();

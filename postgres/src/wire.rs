@@ -115,8 +115,6 @@ pub enum Call {
         /// Whether some table's index has yet to get its marks.
         lacks_marks: bool,
     },
-    /// Says that none has any more: `()`.
-    CompleteMarks,
     /// Passes on all the rows of `snapdex.keys`: `KeyTableEdit`.
     MergeKeys(Vec<KeyRow>),
     /// Says that that edit has committed, or that there is no such table: `()`.

@@ -1,12 +1,11 @@
 //! The background worker that gives [marks](snapdex_relay::column_marks) to the indexes of earlier releases.
 
-use super::announcements;
-use super::connection::Connection;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::{announcements, connection};
 use crate::catalogue;
-use crate::error::OrRaise;
 use crate::pg::database_worker::connect_for_task;
-use crate::pg::{LockMode, Snapshot, Table, TableId, worker};
-use crate::wire::Call;
+use crate::pg::{DatabaseId, LockMode, Snapshot, Table, TableId, worker};
 
 /// The worker's entry point. It passes over a table that is locked, and the relay starts another later.
 pub fn run() {
@@ -17,7 +16,7 @@ pub fn run() {
         worker::surviving_errors(|| worker::in_transaction(|| mark(table)));
     }
     if unmarked().is_empty() {
-        Connection::open().or_raise().call::<()>(Call::CompleteMarks).or_raise();
+        connection::shared().marked_database.store(DatabaseId::current().0, SeqCst);
     }
 }
 
@@ -28,11 +27,12 @@ fn mark(id: TableId) {
     }
     let Some(table) = Table::open(id, LockMode::Held) else { return };
     let Some((row, _)) = catalogue::stored(id).filter(|it| it.0.lacks_marks(id)) else { return };
-    let projection = row.descriptor(id).map(|it| it.projection);
-    if projection.iter().flat_map(|it| it.base_tables()).all(try_lock) {
+    let base_tables = row.descriptor(id).map(|it| it.projection.base_tables()).unwrap_or_default();
+    if base_tables.iter().copied().all(try_lock) {
         announcements::amend_row(id, |row, _| {
-            row.header.record_marks(&table);
-            projection.inspect(|it| row.header.record_input_marks(it));
+            // The release that first wrote marks let commands change them.
+            row.header.marks.as_ref().inspect(|marks| table.put_marks_back(marks));
+            row.header.record_marks(&table, base_tables);
         });
     }
 }

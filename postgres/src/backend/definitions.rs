@@ -1,14 +1,13 @@
 //! Keeping each index's stored definition up with DDL, whether the index is live, stale or unbuilt.
 //!
 //! Its name and its row-level security are read from the table. It lists its columns by their
-//! names and their marks, since a restore numbers them anew. So where no generation has their numbers,
+//! names, since a restore numbers them anew. So where no generation has their numbers,
 //! they follow the command that renames or drops one.
 
 use snapdex_query::widen_fields;
-use snapdex_relay::column_places::Rename;
 use snapdex_relay::definition::StoredDefinition;
 
-use super::{announcements, naming, record_catalogue_change, refuse_change_of, restores};
+use super::{announcements, column_marks, naming, record_catalogue_change, refuse_change_of};
 use crate::catalogue::{self, CatalogueRow};
 use crate::collation;
 use crate::error::OrRaise;
@@ -23,10 +22,7 @@ pub struct SavedIndex {
 
 impl SavedIndex {
     pub fn read(table: &Table, entry: &CatalogueRow) -> SavedIndex {
-        let mut definition = entry.definition.clone();
-        let stored = catalogue::body(entry.table);
-        // If they are missing, `expect_known_columns` keeps the body's fields from being built.
-        let body = restores::follow_marks(table, &mut definition, &stored).unwrap_or(stored);
+        let body = catalogue::body(entry.table);
         let columns = Vec::from_iter(table.attributes().into_iter().map(|it| it.column));
         let mut body = widen_fields(&body, &columns).or_raise().unwrap_or(body);
         // Before format 8, an index ignored a collation without saying so.
@@ -36,7 +32,7 @@ impl SavedIndex {
         {
             body = collation::accept_bytewise(&body);
         }
-        SavedIndex { definition, body }
+        SavedIndex { definition: entry.definition.clone(), body }
     }
 
     /// Gives its columns the names that they have in `found`, and returns whether any has another.
@@ -58,32 +54,10 @@ pub fn altered() {
             let name = naming::choose(&table, &catalogue::body(id));
             update(&entry, |it| it.name = name);
         }
-        if let Some((from, to)) =
-            pg::renamed_column(id).filter(|(from, _)| entry.definition.reads(from))
-            && catalogue::stored(id).is_some_and(|(row, _)| row.header.marks.is_none())
-        {
-            let columns = Table::open(id, LockMode::Held).map(|it| it.attributes());
-            let column = columns.into_iter().flatten().find(|it| it.column.name == to);
-            let rename = Rename { names: [from, to], place: column.map(|it| it.column_index) };
-            announcements::amend_row(id, |row, _| row.header.renames.push(rename));
-        }
-        if entry.generation.is_some() {
-            mark_new_columns(id);
-        }
+        column_marks::mark_new_columns(&entry);
         if let Some(has_row_security) = changed_row_security(&entry) {
             update(&entry, |it| it.has_row_security = has_row_security);
         }
-    }
-}
-
-/// Marks the columns that an `ALTER TABLE` has added, since a dump may be made before they are mapped.
-fn mark_new_columns(id: TableId) {
-    if pg::is_altering_or_truncating()
-        && !pg::is_nested_in_alteration()
-        && id.is_locked(LockMode::Exclusive)
-        && let Some(table) = Table::open(id, LockMode::Held).filter(|it| !it.is_view())
-    {
-        table.mark_columns();
     }
 }
 

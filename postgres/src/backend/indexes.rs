@@ -75,8 +75,8 @@ pub fn rebuild(name: &str, body: Option<&str>) {
 
 /// The body for a build that is given none. It must still mean the columns that it did.
 fn checked_body(table: &Table, saved: SavedIndex) -> String {
-    restores::expect_known_columns(table.id());
-    saved.definition.expect_no_new_columns(&describe(table, &saved.body).0).or_raise();
+    let described = restores::describe_if_unchanged(table, || describe(table, &saved.body).0);
+    saved.definition.expect_no_new_columns(&described).or_raise();
     saved.body
 }
 
@@ -86,8 +86,8 @@ fn merged_body(table: &Table, saved: SavedIndex, given: &str) -> InferredBody {
     if !keeps_fields {
         return infer_mapping(table, &body).or_raise();
     }
-    restores::expect_known_columns(table.id());
-    saved.definition.expect_no_new_fields(&describe(table, &body).0).or_raise();
+    let described = restores::describe_if_unchanged(table, || describe(table, &body).0);
+    saved.definition.expect_no_new_fields(&described).or_raise();
     InferredBody { body, notices: Vec::new() }
 }
 
@@ -394,7 +394,10 @@ pub(super) fn follow_renamed_columns(
             announcements::amend_row(entry.table, |row, body| {
                 row.set_descriptor(&stale);
                 row.header.definition.columns = saved.definition.columns;
-                row.header.record_marks(table);
+                // A view's record is renewed when it is needed, since its tables may not be locked.
+                if !table.is_view() {
+                    row.header.record_marks(table, Default::default());
+                }
                 *body = saved.body;
             });
         }

@@ -17,6 +17,7 @@ pub mod build_locks;
 pub mod capture;
 pub mod catalogue_reader;
 pub mod column_marker;
+pub mod column_marks;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;

@@ -6,26 +6,40 @@
 //! They are then *provisional*: if the dump turns out to have the data of `snapdex.indexes`, its rows
 //! replace them. In every case the row names no generation, and the relay has the index built once the
 //! table has its key.
+//!
+//! A row is *bound* while its names are known to mean its relation's columns: it was built for that very
+//! relation, or has come with it in one dump. A relation that takes an awaiting row over is not trusted
+//! so. A table must have the recorded [marks](snapdex_relay::column_marks), and a view the recorded query
+//! too. A dump sets the marks after it has created the table, and nothing can change them later, so a
+//! table is tested at its build. The row follows renamings meanwhile.
 
 use std::cell::Cell;
 
 use pgrx::Spi;
-use snapdex_relay::column_places::doubtful_columns;
-use snapdex_relay::definition::{Naming, StoredDefinition, doubtful_column_error};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_relay::column_marks::{match_columns, other_key_error, restore_error};
+use snapdex_relay::definition::Naming;
+use snapdex_schema::{IndexDefinition, Result};
 
 use super::announcements;
-use super::definitions::SavedIndex;
-use crate::catalogue::{self, CatalogueRow, RowHeader, StoredRow};
+use crate::catalogue::{self, CatalogueRow, RowHeader, StoredRow, ViewRecord};
 use crate::error::{OrRaise, raise};
-use crate::index_projection::IndexProjection;
 use crate::pg::{
-    self, IndexesTable, LockMode, Snapshot, Table, TableId, database_note, transaction,
+    self, ColumnId, IndexesTable, LockMode, Snapshot, Table, TableId, TableIdentity, database_note,
+    transaction,
 };
 
 thread_local! {
-    /// Whether a restore has written `snapdex.indexes` in this transaction.
-    static HAS_LOADED_ROWS: Cell<bool> = const { Cell::new(false) };
+    /// The restore that has written `snapdex.indexes` in this transaction, if any.
+    static LOADER: Cell<Option<Loader>> = const { Cell::new(None) };
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loader {
+    /// The dump has the schema too. That shows if this session has created relations, or is one of several
+    /// jobs of `pg_restore`.
+    WithSchema,
+    /// This session has only data, which may still be one section of a full dump.
+    DataOnly,
 }
 
 /// Whether a restore has just dropped the table's primary key, which is refused to anybody else.
@@ -40,17 +54,32 @@ pub fn suspend(table: TableId) {
     announcements::amend_row(table, |row, _| *row = row.clone().unbuilt());
 }
 
+/// Records an indexed view that a restore is about to drop. Anything that its query names may have been
+/// renamed since its build.
+pub fn before_dropping_view(id: TableId) {
+    if pg::is_restoring_a_dump()
+        && id.is_view()
+        && id.is_owned()
+        && catalogue::find(id).is_some()
+        && let Some(view) = Table::open(id, LockMode::Exclusive)
+    {
+        announcements::amend_row(id, |StoredRow { header, .. }, _| {
+            // Without an earlier record, its tables may have no marks.
+            if header.is_bound && header.view.is_some() {
+                header.view = Some(ViewRecord::of(&view));
+            }
+        });
+    }
+}
+
 /// Keeps the definition of a table that has just been dropped, if a restore did that.
 pub fn keep_dropped(table: TableId) {
     if pg::is_restoring_a_dump()
-        && let Some((name, columns)) = pg::dropped_table(table)
+        && let Some(name) = pg::dropped_table(table)
         && let Some((mut row, body)) = catalogue::stored(table)
     {
         catalogue::take_awaiting(|it| it.awaited_table.as_ref() == Some(&name));
         row.header.awaited_table = Some(name);
-        if row.header.doubtful_column.is_none() {
-            row.header.awaited_columns = columns;
-        }
         catalogue::add_awaiting(&row.unbuilt(), &body);
     }
 }
@@ -79,7 +108,8 @@ pub fn follow_new_table() {
     let awaiting = catalogue::take_awaiting(|it| it.awaited_table.as_ref() == Some(&name)).pop();
     if let Some((mut row, body)) = awaiting.filter(|_| pg::is_restoring_a_dump()) {
         row.header.awaited_table = None;
-        compare_columns(table, &mut row);
+        let view = Table::open(table, LockMode::Held).filter(Table::is_view);
+        row.header.is_bound = view.is_some_and(|it| expect_match(&row.header, &it).is_ok());
         announcements::write_row(table, Some((&row, &body)));
     }
 }
@@ -101,75 +131,56 @@ fn take_back_carried_rows() {
     }
 }
 
-/// Records whether a name that the index reads may mean another column in the restored table.
-fn compare_columns(table: TableId, StoredRow { header, .. }: &mut StoredRow) {
-    // The dump sets the marks after it has created the table, so those are compared before the build.
-    if header.marks.is_some() {
-        return header.awaited_columns.clear();
-    }
-    let columns = Table::open(table, LockMode::Held).map(|it| it.attributes()).unwrap_or_default();
-    let names = Vec::from_iter(columns.iter().map(|it| it.column.name.as_str()));
-    let mut doubtful =
-        doubtful_columns(&header.awaited_columns, &header.renames, &names).into_iter();
-    header.doubtful_column = doubtful.find(|it| header.definition.reads(it)).map(Into::into);
-    if header.doubtful_column.is_none() {
-        header.awaited_columns.clear();
+/// Fails unless a relation that has been made anew is as the header has recorded.
+fn expect_match(header: &RowHeader, table: &Table) -> Result<()> {
+    match (&header.view, table.is_view()) {
+        (Some(record), true) => record.expect_same(table),
+        (None, false) if header.marks.is_some() => {
+            let found = table.marked_columns();
+            let recorded = header.recorded_columns(&found);
+            let mut places = recorded.iter().zip(match_columns(&recorded, &found));
+            places.try_for_each(|((name, _), it)| it.map(drop).map_err(|it| it.error(name)))
+        }
+        _ => Err(restore_error("the index has recorded no marks to compare with it")),
     }
 }
 
-/// The header of a row that has never been built for this very table. Any other follows the table's DDL.
-fn restored_header(table: TableId) -> Option<RowHeader> {
-    let (row, _) = catalogue::stored(table)?;
-    row.generation(table).is_none().then_some(row.header)
-}
-
-/// Gives a stored definition the names that its columns have in a restored table, and returns the body
-/// that has those.
-pub fn follow_marks(
+/// Calls `describe` for the stored body's fields, and fails if a restore may have given those, or the key,
+/// other columns than the index showed.
+pub fn describe_if_unchanged(
     table: &Table,
-    definition: &mut StoredDefinition,
-    body: &str,
-) -> Result<String> {
-    match restored_header(table.id()).and_then(|it| it.marks) {
-        Some(marks) => definition.follow_marks(body, &marks, &table.column_marks()),
-        None => Ok(body.into()),
+    describe: impl FnOnce() -> IndexDefinition,
+) -> IndexDefinition {
+    let unbuilt = catalogue::stored(table.id()).filter(|it| it.0.generation(table.id()).is_none());
+    let Some((StoredRow { header, .. }, _)) = unbuilt else { return describe() };
+    if !header.is_bound {
+        expect_match(&header, table).or_raise();
     }
-}
-
-/// Fails if the index's stored body may name a column that it never read. The caller has locked the table.
-pub fn expect_known_columns(id: TableId) {
-    let (Some(header), Some(entry)) = (restored_header(id), catalogue::find(id)) else { return };
-    if let Some(column) = &header.doubtful_column {
-        raise(doubtful_column_error(column));
+    let described = describe();
+    let stored = &header.definition;
+    let mut key = described.mapping.key.columns.iter().map(|(name, _)| name);
+    if let Some(column) = key.find(|it| !stored.columns.is_empty() && !stored.reads(it)) {
+        raise(other_key_error(column));
     }
-    let table = Table::open(id, LockMode::Held).expect("it is locked");
-    follow_marks(&table, &mut entry.definition.clone(), &catalogue::body(id)).or_raise();
-    if let Some(known) = &header.input_marks
-        && let Ok((_, view)) =
-            IndexProjection::parse(&table, &SavedIndex::read(&table, &entry).body)
-        && let Some((column, _)) = (view.input_marks(Table::column_marks).into_iter())
-            .find(|(_, mark)| mark.is_none_or(|it| !known.contains(&it)))
-    {
-        raise(ErrorKind::Invalid.because(format!(
-            "the view has been restored, and it is not certain that its index had the column \
-             [{column}]; give snapdex.rebuild_index a body"
-        )));
-    }
+    described
 }
 
 /// A superuser's statement is about to write `snapdex.indexes`.
 pub fn note_written_catalogue() {
-    HAS_LOADED_ROWS.set(HAS_LOADED_ROWS.get() || pg::is_restoring_a_dump());
+    if pg::is_restoring_a_dump() && LOADER.get().is_none() {
+        let has_schema = pg::has_dump_created_any() || restore_sessions() > 1;
+        LOADER.set(Some(if has_schema { Loader::WithSchema } else { Loader::DataOnly }));
+    }
 }
 
 pub fn forget_transaction() {
-    HAS_LOADED_ROWS.set(false);
+    LOADER.set(None);
 }
 
 /// Decides what becomes of the rows that have come from elsewhere in the committing transaction.
 pub fn before_commit() {
-    if HAS_LOADED_ROWS.take() {
-        adopt_loaded_rows();
+    if let Some(loader) = LOADER.take() {
+        adopt_loaded_rows(loader);
     } else if transaction::is_replication_worker()
         && transaction::has_xid()
         && IndexesTable::find().is_some_and(|it| it.is_locked(LockMode::Write))
@@ -181,7 +192,7 @@ pub fn before_commit() {
 }
 
 /// Leaves each table one row. An index that the database has already keeps its own definition.
-fn adopt_loaded_rows() {
+fn adopt_loaded_rows(loader: Loader) {
     transaction::next_command();
     catalogue::take_awaiting(|it| it.is_provisional);
     for table in catalogue::read(&Snapshot::latest()).into_iter().map(|it| it.table) {
@@ -191,6 +202,7 @@ fn adopt_loaded_rows() {
             let loaded = catalogue::loaded(table).map(|(mut row, body)| {
                 keep_naming(&present, &mut row);
                 row.header.is_provisional = false;
+                row.header.is_bound &= has_come_with(&row.header, table, loader);
                 (row, body)
             });
             announcements::write_row(
@@ -201,6 +213,23 @@ fn adopt_loaded_rows() {
             announcements::write_row(table, Some((&present, &body)));
         }
     }
+}
+
+/// Whether a loaded row is from the dump that has made its relation.
+fn has_come_with(header: &RowHeader, table: TableId, loader: Loader) -> bool {
+    let snapshot = Snapshot::latest();
+    // The keys are in the section after the data.
+    let lacks_key = |it: TableId| {
+        TableIdentity::read(it, &[], &snapshot).is_some_and(|it| it.key_constraint.is_none())
+    };
+    // A table that `--clean` could not drop has lost its key too, but has marks of its own.
+    let has_other_mark = |name: &String| {
+        let mark = ColumnId::find(table, name).and_then(ColumnId::mark);
+        mark.is_some() && mark != header.mark_of(name)
+    };
+    let tables = if table.is_view() { table.selected_tables(&snapshot) } else { [table].into() };
+    (loader == Loader::WithSchema || tables.into_iter().all(lacks_key))
+        && !header.definition.columns.iter().any(has_other_mark)
 }
 
 /// A database that is restored from its copy's dump, or the other way round, keeps its indexes' names.
@@ -227,8 +256,13 @@ pub fn awaited_step(entry: &CatalogueRow) -> Option<&'static str> {
     // With several jobs, a table can get its key before the dump's own definition has been loaded.
     let is_provisional =
         catalogue::stored(entry.table).is_some_and(|it| it.0.header.is_provisional);
-    let restoring = "SELECT EXISTS (SELECT FROM pg_stat_activity
-        WHERE datname = current_database() AND application_name = 'pg_restore')";
-    (is_provisional && Spi::get_one(restoring) == Ok(Some(true)))
-        .then_some("pg_restore has finished")
+    (is_provisional && restore_sessions() > 0).then_some("pg_restore has finished")
+}
+
+/// How many sessions `pg_restore` has in this database.
+fn restore_sessions() -> i64 {
+    let count = "SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_activity
+        WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database()
+            AND application_name OPERATOR(pg_catalog.=) 'pg_restore'";
+    Spi::get_one(count).ok().flatten().unwrap_or(0)
 }

@@ -6,6 +6,7 @@
 
 mod format8;
 mod stored;
+mod view_record;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use snapdex_schema::IndexDefinition;
 
 use self::stored::FORMAT;
 pub use self::stored::{RowHeader, StoredRow};
+pub use self::view_record::ViewRecord;
 use crate::error::{no_index, raise, refuse};
 use crate::index_projection::IndexProjection;
 use crate::pg::{

@@ -11,12 +11,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
-use snapdex_relay::column_marks::ColumnMarks;
-use snapdex_relay::column_places::{Rename, renames_after_build};
+use snapdex_relay::column_marks::{ColumnMarks, MarkedColumn};
 use snapdex_relay::definition::{Naming, StoredDefinition};
 
-use super::{FeedId, IndexDescriptor, format8};
-use crate::index_projection::IndexProjection;
+use super::{FeedId, IndexDescriptor, ViewRecord, format8};
 use crate::pg::{DatabaseId, IndexesRow, Table, TableId, transaction};
 
 /// The folder format of the releases whose descriptors mean what ours do.
@@ -34,20 +32,19 @@ pub struct RowHeader {
     pub built_in: Option<String>,
     /// The qualified name of a table that a restore has dropped, and has yet to create again.
     pub awaited_table: Option<String>,
-    /// The marks of the definition's columns. A view has none, and nor has an earlier release's dump.
-    /// `awaited_columns`, `renames` and `doubtful_column` are only for those.
+    /// Whether the definition's names are known to mean this very relation's columns. Otherwise the
+    /// relation has been made anew, and must match the marks or the record below before it is indexed.
+    #[serde(default)]
+    pub is_bound: bool,
+    /// The marks of the definition's columns. A view has none, and nor has a dump of format 9 or earlier.
     #[serde(default)]
     pub marks: Option<ColumnMarks>,
-    /// For a view, the marks of its tables' columns from which the mapped ones are computed.
+    /// Those marks, in their columns' order. It is empty if an earlier release wrote the row.
     #[serde(default)]
-    pub input_marks: Option<BTreeSet<u64>>,
-    /// The columns of the table that a restore dropped, until one has come back whose columns fit.
-    pub awaited_columns: Vec<String>,
-    /// Each renaming of a column that the index read, until that column is dropped.
+    pub mark_order: Vec<u64>,
+    /// The view as it was at its last build, or when a restore dropped it.
     #[serde(default)]
-    pub renames: Vec<Rename>,
-    /// A column whose name may mean another in the restored table.
-    pub doubtful_column: Option<String>,
+    pub view: Option<ViewRecord>,
     /// Whether it has been kept through a restore of the extension, whose dump may bring other rows.
     pub is_provisional: bool,
 }
@@ -68,20 +65,11 @@ impl StoredRow {
         definition: StoredDefinition,
         descriptor: &IndexDescriptor,
     ) -> StoredRow {
-        let columns = table.attributes();
-        let name_at =
-            |place| Some(columns.iter().find(|it| it.column_index == place)?.column.name.clone());
-        let renames = super::stored(table.id()).map(|(former, _)| {
-            let is_restored = former.generation(table.id()).is_none();
-            renames_after_build(&former.header.renames, is_restored, name_at)
-        });
         let mut header = RowHeader {
             built_in: Some(transaction::database_name()),
-            renames: renames.unwrap_or_default(),
             ..RowHeader::new(definition, Some(FORMAT), DatabaseId::current())
         };
-        header.record_marks(table);
-        header.record_input_marks(&descriptor.projection);
+        header.record_marks(table, descriptor.projection.base_tables());
         let mut row = StoredRow { header, descriptor: Vec::new(), is_own: true };
         row.set_descriptor(descriptor);
         row
@@ -94,6 +82,9 @@ impl StoredRow {
             _ => format8::decode(&row.name, &row.bytes),
         };
         let mut row = StoredRow { header, descriptor: descriptor.to_vec(), is_own: row.is_own };
+        // Earlier releases lack that member. A row that has a descriptor has followed its relation ever
+        // since the build, in this database or in the one that was dumped.
+        row.header.is_bound |= !descriptor.is_empty();
         if row.is_copy() && row.header.definition.name.naming == Naming::Setting {
             row.header.definition.name.naming = Naming::SettingOfCopy;
         }
@@ -114,10 +105,10 @@ impl StoredRow {
         self.is_own && self.header.database != DatabaseId::current()
     }
 
-    /// Whether an earlier release built it for this very table, so that its names can be trusted.
+    /// Whether an earlier release built it for this very table, and recorded less than a restore needs.
     pub fn lacks_marks(&self, table: TableId) -> bool {
-        self.header.marks.is_none()
-            && self.header.input_marks.is_none()
+        self.header.mark_order.is_empty()
+            && self.header.view.is_none()
             && self.generation(table).is_some()
             && !self.header.definition.columns.is_empty()
             && table.name().is_some()
@@ -168,29 +159,42 @@ impl RowHeader {
             database,
             built_in: None,
             awaited_table: None,
+            is_bound: true,
             marks: None,
-            input_marks: None,
-            awaited_columns: Vec::new(),
-            renames: Vec::new(),
-            doubtful_column: None,
+            mark_order: Vec::new(),
+            view: None,
             is_provisional: false,
         }
     }
 
-    /// Marks the table's columns, and records the marks of those that the definition names.
-    pub fn record_marks(&mut self, table: &Table) {
-        if !table.is_view() {
-            let mut marks = table.mark_columns();
-            marks.retain(|column, _| self.definition.reads(column));
-            self.marks = Some(marks);
-            self.renames.clear();
+    /// Marks the table's columns, or those of the view's `base_tables`, and records what a restored
+    /// relation must match. The caller has locked them all.
+    pub fn record_marks(&mut self, table: &Table, base_tables: BTreeSet<TableId>) {
+        if table.is_view() {
+            base_tables.into_iter().for_each(|it| _ = Table::peek(it, Table::mark_columns));
+            self.view = Some(ViewRecord::of(table));
+        } else {
+            let read = table.mark_columns().into_iter().filter(|it| self.definition.reads(&it.0));
+            let marks = Vec::from_iter(read.filter_map(|(name, mark)| Some((name, mark?))));
+            self.mark_order = marks.iter().map(|it| it.1).collect();
+            self.marks = Some(marks.into_iter().collect());
         }
     }
 
-    /// The same for a view's tables, which the caller has locked.
-    pub fn record_input_marks(&mut self, projection: &IndexProjection) {
-        let marks = projection.input_marks(Table::mark_columns).into_iter().filter_map(|it| it.1);
-        self.input_marks = projection.is_view().then(|| marks.collect());
+    /// The mark that one of the definition's columns had.
+    pub fn mark_of(&self, column: &str) -> Option<u64> {
+        self.marks.as_ref()?.get(column).copied()
+    }
+
+    /// The definition's columns in the order that they had, or else in that of those `found`.
+    pub fn recorded_columns(&self, found: &[MarkedColumn]) -> Vec<MarkedColumn> {
+        let columns = self.definition.columns.iter().map(|it| (it.clone(), self.mark_of(it)));
+        let mut columns = Vec::from_iter(columns);
+        columns.sort_by_cached_key(|&(_, mark)| {
+            let recorded = self.mark_order.iter().position(|&it| Some(it) == mark);
+            (recorded, found.iter().position(|it| it.1 == mark))
+        });
+        columns
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use snapdex_relay::column_marks::ColumnMarks;
 use snapdex_schema::joins::{self, Expression, Joins};
 use snapdex_schema::{Error, IndexDefinition, Mapping};
 
@@ -82,24 +81,6 @@ impl IndexProjection {
             IndexProjection::Table(_) => BTreeSet::new(),
             IndexProjection::View(view) => view.tables.iter().map(|it| it.rest.table).collect(),
         }
-    }
-
-    /// The name and the mark of each of their columns from which a mapped one is computed.
-    pub fn input_marks(&self, marks_of: fn(&Table) -> ColumnMarks) -> Vec<(String, Option<u64>)> {
-        let IndexProjection::View(view) = self else { return Vec::new() };
-        let mut all = Vec::new();
-        for projection in view.table_projections() {
-            Table::peek(projection.table, |table| {
-                let marks = marks_of(table);
-                for it in
-                    table.attributes().iter().filter(|it| projection.has_value_of(it.column_index))
-                {
-                    let name = format!("{}.{}", table.name(), it.column.name);
-                    all.push((name, marks.get(&it.column.name).copied()));
-                }
-            });
-        }
-        all
     }
 
     /// Whether the table is one of those.

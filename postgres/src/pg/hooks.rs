@@ -15,7 +15,7 @@ use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, Dependency, LockMode, Table, TableId, TableStorage, all_triggers,
+    ChangedRowCounts, ColumnId, Dependency, LockMode, Table, TableId, TableStorage, all_triggers,
     command_locks, elements, open_queries, own_tables, planner, string, toast_index, version,
 };
 
@@ -48,6 +48,8 @@ pub struct Hooks {
     pub moved: fn(TableId, TableStorage, TableStorage),
     /// `DROP TABLE` has locked these tables, and has yet to delete anything.
     pub dropping_tables: fn(&[TableId]),
+    /// `DROP VIEW` is about to run, and has yet to lock this view or to check its owner.
+    pub before_dropping_view: fn(TableId),
     /// `DROP EXTENSION` is about to run.
     pub before_dropping_extensions: fn(),
     pub dropping_extension: fn(),
@@ -225,12 +227,14 @@ unsafe extern "C-unwind" fn on_access(
         && with_innermost(|it| matches!(it.kind, NodeTag::T_CreateStmt | NodeTag::T_ViewStmt))
             == Some(true)
     {
-        with_innermost(|it| *it.created_table.get_or_insert(TableId(object.to_u32())));
+        let first = with_innermost(|it| *it.created_table.get_or_insert(TableId(object.to_u32())));
+        first.into_iter().for_each(super::dump_session::note_created);
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
         && class == pg_sys::RelationRelationId
         && part > 0
     {
-        with_innermost(|it| it.altered_tables.push(TableId(object.to_u32())));
+        let table = TableId(object.to_u32());
+        running_commands::record_altered_column(ColumnId { table, number: part as i16 });
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
@@ -341,6 +345,12 @@ unsafe extern "C-unwind" fn begin_command(
     if drop.is_some_and(|it| it.removeType == pg_sys::ObjectType::OBJECT_EXTENSION) {
         (installed().hooks.before_dropping_extensions)();
     }
+    if let Some(drop) = drop.filter(|it| it.removeType == pg_sys::ObjectType::OBJECT_VIEW) {
+        // SAFETY: it has a list of lists of strings.
+        let views =
+            unsafe { elements(drop.objects).into_iter().map(|it| TableId::of_name_list(it)) };
+        views.flatten().for_each(installed().hooks.before_dropping_view);
+    }
     let drop = drop.filter(|it| it.removeType == pg_sys::ObjectType::OBJECT_TABLE);
     // SAFETY: its type is checked first, and its names are null or strings.
     let column_names = (kind == NodeTag::T_RenameStmt)
@@ -375,6 +385,7 @@ unsafe extern "C-unwind" fn begin_command(
         renames_label,
         column_names,
         altered_tables: Vec::new(),
+        former_mark_options: Vec::new(),
         dropped: Vec::new(),
         // SAFETY: it is a command.
         executed_text: unsafe { super::started_queries::executed_text(command) },

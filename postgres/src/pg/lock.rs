@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
@@ -137,26 +138,43 @@ pub fn without_keeping_locks<T>(look: impl FnOnce() -> T) -> T {
 /// Returns whether `wait` ended in time. PostgreSQL ends a wait only with an error, so that takes a
 /// subtransaction. If the session's own `lock_timeout` is shorter, its error is raised.
 fn with_lock_timeout(limit_ms: i32, wait: impl FnOnce()) -> bool {
+    // SAFETY: the variable is this process's own.
+    let set_timeout = |ms| unsafe { pg_sys::LockTimeout = ms };
+    // SAFETY: as above.
+    let own_ms = unsafe { pg_sys::LockTimeout };
+    if (1..=limit_ms).contains(&own_ms) {
+        wait();
+        return true;
+    }
+    let timed = || {
+        set_timeout(limit_ms);
+        PgTryBuilder::new(AssertUnwindSafe(wait)).finally(|| set_timeout(own_ms)).execute()
+    };
+    unless_it_fails(|code| code == PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, timed).is_some()
+}
+
+/// Runs `work` in a subtransaction, and returns `None` if it fails with an error that `is_expected`.
+pub(super) fn unless_it_fails<T>(
+    is_expected: fn(PgSqlErrorCode) -> bool,
+    work: impl FnOnce() -> T,
+) -> Option<T> {
     // SAFETY: this is how PL/pgSQL runs a block that catches errors. The variables are this process's own.
     unsafe {
-        let own_ms = pg_sys::LockTimeout;
-        if (1..=limit_ms).contains(&own_ms) {
-            wait();
-            return true;
-        }
         let memory = pg_sys::CurrentMemoryContext;
         let owner = pg_sys::CurrentResourceOwner;
         pg_sys::BeginInternalSubTransaction(std::ptr::null());
-        pg_sys::LockTimeout = limit_ms;
         let has_ended = Cell::new(false);
         let attempt = AssertUnwindSafe(|| {
-            wait();
+            let outcome = work();
             has_ended.set(true);
+            Some(outcome)
         });
         PgTryBuilder::new(attempt)
-            .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, drop)
+            .catch_others(|error| match &error {
+                CaughtError::PostgresError(it) if is_expected(it.sql_error_code()) => None,
+                _ => error.rethrow(),
+            })
             .finally(|| {
-                pg_sys::LockTimeout = own_ms;
                 match has_ended.get() {
                     true => pg_sys::ReleaseCurrentSubTransaction(),
                     false => pg_sys::RollbackAndReleaseCurrentSubTransaction(),
@@ -164,8 +182,7 @@ fn with_lock_timeout(limit_ms: i32, wait: impl FnOnce()) -> bool {
                 pg_sys::CurrentMemoryContext = memory;
                 pg_sys::CurrentResourceOwner = owner;
             })
-            .execute();
-        has_ended.get()
+            .execute()
     }
 }
 

@@ -87,9 +87,12 @@ pub use snapdex_relay::table::{Attribute, MappedColumn};
 
 pub use self::client_output::{NonBlockingOutput, end_session_in_doubt};
 pub use self::collation::is_database_bytewise;
+pub use self::column_marks::ColumnId;
 pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::dependencies::Dependency;
-pub use self::dump_session::{end_dump, is_restoring_a_dump};
+pub use self::dump_session::{
+    end_dump, has_dump_created_any, is_created_by_dump, is_restoring_a_dump,
+};
 pub use self::function_call::{FunctionCall, body_argument, expect_right_to_call, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hit_rows::HitRows;
@@ -113,8 +116,9 @@ pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
     command_depth, created_table, detached_tables, dropped_columns, dropped_table,
-    has_reparented_tables, is_altering_an_enum, is_altering_or_truncating, is_detaching,
-    is_moving_rows, is_nested_in_alteration, is_reindexing, is_setting_a_schema, renamed_column,
+    former_mark_options, has_reparented_tables, is_altering_an_enum, is_altering_or_truncating,
+    is_detaching, is_moving_rows, is_nested_in_alteration, is_reindexing, is_setting_a_schema,
+    renamed_column,
 };
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use pgrx::pg_sys::{self, NodeTag};
 
 use super::transaction::Subtransaction;
-use super::{TableId, string};
+use super::{ColumnId, TableId, string};
 
 /// A utility command that is running.
 pub(super) struct RunningUtilityCommand {
@@ -33,6 +33,8 @@ pub(super) struct RunningUtilityCommand {
     pub column_names: Option<(String, String)>,
     /// The tables in which it has altered a column.
     pub altered_tables: Vec<TableId>,
+    /// For `ALTER TABLE`, each column that it has altered, and what that had in the option for its mark.
+    pub former_mark_options: Vec<(ColumnId, Option<String>)>,
     /// The text of the prepared statement that it executes, or null. It is only compared.
     pub executed_text: *const std::ffi::c_char,
     /// The locks that were taken for it before it began.
@@ -43,8 +45,7 @@ pub(super) struct RunningUtilityCommand {
 
 /// What a relation or one of its columns was called until it was dropped.
 pub(super) enum DroppedName {
-    /// It has the names of all its columns, even dropped ones.
-    Relation(TableId, String, Vec<String>),
+    Relation(TableId, String),
     Column(TableId, String),
 }
 
@@ -113,29 +114,42 @@ pub fn renamed_column(table: TableId) -> Option<(String, String)> {
     with_innermost(|it| it.column_names.clone().filter(|_| it.altered_tables.contains(&table)))?
 }
 
+/// Records that the innermost command has altered a column. The catalogues still show it as it was.
+pub(super) fn record_altered_column(column: ColumnId) {
+    let is_first = with_innermost(|it| {
+        it.altered_tables.push(column.table);
+        it.kind == NodeTag::T_AlterTableStmt
+            && it.former_mark_options.iter().all(|(other, _)| *other != column)
+    });
+    if is_first == Some(true) && column.name().is_some() {
+        let former = column.mark_option();
+        with_innermost(|it| it.former_mark_options.push((column, former)));
+    }
+}
+
+/// The columns that the innermost command has altered, each with its former [`ColumnId::mark_option`].
+pub fn former_mark_options() -> Vec<(ColumnId, Option<String>)> {
+    with_innermost(|it| it.former_mark_options.clone()).unwrap_or_default()
+}
+
 /// Records that the innermost command is about to drop a relation's column, or with 0, the relation.
 pub(super) fn record_drop(table: TableId, column: i16) {
     if with_innermost(|_| ()).is_none() {
         return;
     }
-    // SAFETY: it returns null or a string.
-    let column_name = |column| unsafe { string(pg_sys::get_attname(table.oid(), column, true)) };
     let name = match column {
-        0 => {
-            let columns = (1..).map_while(column_name).collect();
-            Some(DroppedName::Relation(table, table.qualified_name(), columns))
-        }
-        _ => column_name(column).map(|name| DroppedName::Column(table, name)),
+        0 => Some(DroppedName::Relation(table, table.qualified_name())),
+        // SAFETY: it returns null or a string.
+        _ => unsafe { string(pg_sys::get_attname(table.oid(), column, true)) }
+            .map(|name| DroppedName::Column(table, name)),
     };
     with_innermost(|it| it.dropped.extend(name));
 }
 
-/// The qualified name of a table that the innermost command has dropped, and its columns' names.
-pub fn dropped_table(table: TableId) -> Option<(String, Vec<String>)> {
+/// The qualified name of a table that the innermost command has dropped.
+pub fn dropped_table(table: TableId) -> Option<String> {
     let name = |dropped: &DroppedName| match dropped {
-        DroppedName::Relation(id, name, columns) if *id == table => {
-            Some((name.clone(), columns.clone()))
-        }
+        DroppedName::Relation(id, name) if *id == table => Some(name.clone()),
         _ => None,
     };
     with_innermost(|it| it.dropped.iter().find_map(name))?

@@ -33,6 +33,8 @@ pub struct RelaySharedCounters {
     /// Whether a relay has durably noted the recovery with which this memory began, or that needs no check.
     pub has_noted_recovery: AtomicBool,
     pub has_standby_worker: AtomicBool,
+    /// The database in which a column marker has just left no index without marks, or 0.
+    pub marked_database: AtomicU32,
     /// Whether the standby's last worker has saved its registered snapshots.
     pub has_saved_snapshots: AtomicBool,
     /// The redo point of the last restartpoint before this server's promotion, or 0.

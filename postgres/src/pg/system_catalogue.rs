@@ -23,19 +23,28 @@ struct Dependency {
 
 /// The catalogue and the OID of each object on which this one has a normal dependency.
 pub(super) fn dependencies(class: Oid, object: Oid, snapshot: pg_sys::Snapshot) -> Vec<(Oid, Oid)> {
-    referenced(class, object, b'n', snapshot)
+    referenced(class, object, b'n', snapshot).into_iter().map(|it| (it.0, it.1)).collect()
 }
 
 /// The same for the objects of which it is now an internal part.
 pub(super) fn owners(class: Oid, object: Oid) -> Vec<(Oid, Oid)> {
     referenced(class, object, b'i', std::ptr::null_mut())
+        .into_iter()
+        .map(|it| (it.0, it.1))
+        .collect()
 }
 
-fn referenced(class: Oid, object: Oid, kind: u8, snapshot: pg_sys::Snapshot) -> Vec<(Oid, Oid)> {
+/// The same for dependencies of any one `kind`, each with the number of its column, or 0.
+pub(super) fn referenced(
+    class: Oid,
+    object: Oid,
+    kind: u8,
+    snapshot: pg_sys::Snapshot,
+) -> Vec<(Oid, Oid, i32)> {
     let read = |tuple| {
         // SAFETY: the tuple is a row of `pg_depend`.
         let it = unsafe { &*form::<Dependency>(tuple) };
-        (it.kind == kind).then_some((it.referenced_class, it.referenced_object))
+        (it.kind == kind).then_some((it.referenced_class, it.referenced_object, it.referenced_part))
     };
     let mut keys = [oid_is(1, class), oid_is(2, object)];
     scan_by(PG_DEPEND.into(), PG_DEPEND_DEPENDER_INDEX, &mut keys, snapshot, read)

@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use super::feed_log::DurableFeedLog;
 use super::promotion::Promotion;
 use super::recovery_check::RecoveryCheck;
+use super::unmarked_indexes::MarksWhileWaiting;
 use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::epoch_obstacle::EpochObstacle;
 use crate::folder::{Attachment, Folder};
@@ -108,8 +109,10 @@ impl EpochKeeper {
             _ => is_promoted && Waiver::read().is_none(),
         };
         self.shared.must_depose_primary.store(is_successor, SeqCst);
+        let mut marks = MarksWhileWaiting::new();
         let epoch = loop {
             worker::handle_signals();
+            marks.step(self.shared);
             log.read(|_, _| {});
             log.maintain(&self.runtime, recovery_check.is_some_and(RecoveryCheck::keeps_wal));
             let obstacle = match self.step(log)? {

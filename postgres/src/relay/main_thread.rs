@@ -407,7 +407,7 @@ impl MainThread {
     }
 
     fn maintain(&mut self) {
-        self.unmarked_indexes.run_marker(&self.catalogues);
+        self.unmarked_indexes.run_marker(self.relay.shared, |it| self.catalogues.get(it).is_some());
         for (_, served) in self.generations.served() {
             let index = self.relay.link.get().and_then(|link| link.index(served.generation));
             index.inspect(|it| it.raise_replicas(served.definition.replicas));

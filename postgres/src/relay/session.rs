@@ -242,10 +242,6 @@ impl RelaySession {
             Call::MergeKeys(rows) => {
                 frame(number, Ok(merge_rows(&rows, self.relay.claimant.discovery())))
             }
-            Call::CompleteMarks => {
-                self.relay.ask(move |it| it.unmarked_indexes.record(database, false)).await;
-                frame(number, Ok(()))
-            }
             Call::CompleteKeys { has_table } => {
                 self.relay.ask(move |it| it.key_tables.complete(database, has_table)).await;
                 frame(number, Ok(()))

@@ -94,6 +94,8 @@ fn a_rebuild_that_fails_changes_nothing() -> Result<()> {
         assert_refused(count(&cluster, "other", &json!({})), 404, "no such index");
         sql.run(&format!("TRUNCATE items; {}", insert(1, 5)))?;
         wait_until_exact(&cluster, &mut sql)?;
+        // The refusal is no longer the last build's outcome.
+        sql.run("SELECT snapdex.wait_for_index('items')")?;
     }
     sql.run("SELECT snapdex.rebuild_index('items')")?;
     sql.run("SELECT snapdex.wait_for_index('items')")?;

@@ -1,4 +1,4 @@
-//! Restored tables that the connector never sees under their former names.
+//! Only a table with the recorded schema and name takes an index over.
 
 use super::definitions::first_source;
 use super::restores::{await_upkeep, run};
@@ -44,20 +44,38 @@ fn expect_in_shop(cluster: &Cluster, rows: u64) -> Result<()> {
 }
 
 #[test]
-fn a_table_that_is_restored_and_renamed_in_one_transaction_keeps_its_index() -> Result<()> {
+fn a_table_that_is_restored_and_renamed_in_one_transaction_gets_no_index() -> Result<()> {
     let cluster = Cluster::options().nodes(1).managed().start()?;
-    create_tables(&cluster)?;
-    let swap = "ALTER TABLE c RENAME TO it; ALTER TABLE b RENAME TO c; ALTER TABLE it RENAME TO b";
-    for (tables, statements, names) in [
-        ("-t a", "ALTER TABLE a RENAME TO c; CREATE TABLE a ()", ["c", "b"]),
-        ("-t c", swap, ["b", "c"]),
-        ("-t b -t c", swap, ["c", "b"]),
-        ("-t c", "CREATE SCHEMA moved; ALTER TABLE c SET SCHEMA moved", ["c", "b"]),
+    let mut sql = create_tables(&cluster)?;
+    for (away, name, back) in [
+        (
+            "ALTER TABLE a RENAME TO c; CREATE TABLE a ()",
+            "c",
+            "DROP TABLE a; ALTER TABLE c RENAME TO a",
+        ),
+        (
+            "CREATE SCHEMA moved; ALTER TABLE a SET SCHEMA moved",
+            "moved.a",
+            "ALTER TABLE moved.a SET SCHEMA public",
+        ),
     ] {
-        println!("{tables}: {statements}");
-        restore_and(&cluster, tables, statements)?;
-        expect_tables(&cluster, names)?;
+        restore_and(&cluster, "-t a", away)?;
+        await_upkeep(&mut sql)?;
+        assert_fails(sql.search(name, "{}"), "42P01", "no such index");
+        sql.run(back)?;
+        expect_tables(&cluster, ["a", "b"])?;
     }
+
+    let swap = "ALTER TABLE a RENAME TO it; ALTER TABLE b RENAME TO a; ALTER TABLE it RENAME TO b";
+    restore_and(&cluster, "-t a -t b", swap)?;
+    for table in ["a", "b"] {
+        assert_fails(
+            sql.run(&format!("SELECT snapdex.wait_for_index('{table}')")),
+            "22023",
+            "another mark",
+        );
+    }
+    assert_eq!(cluster.http(0).get("/shop/_search?timeout=1s")?.status, 503);
     Ok(())
 }
 
@@ -72,11 +90,31 @@ fn a_copy_that_was_restored_beside_its_original_does_not_inherit_the_index() -> 
             -c 'RESET ALL; ALTER INDEX a_pkey RENAME TO copy_pkey; ALTER TABLE a RENAME TO copy' \
             -c 'ALTER TABLE aside.a SET SCHEMA public'"#,
     )?;
+    restore_and(&cluster, "-t a -t copy", "SELECT 1")?;
+    expect_tables(&cluster, ["a", "b"])?;
+    sql.run("DROP TABLE a; ALTER TABLE copy RENAME TO archive")?;
+    expect_no_index(&cluster, "archive")
+}
+
+#[test]
+fn a_copy_that_the_connector_has_never_seen_does_not_inherit_the_index() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = create_tables(&cluster)?;
+    cluster.kill(CONNECTOR)?;
+    sql.run("CREATE SCHEMA archive")?;
+    run(
+        &cluster,
+        r#"pg_dump -t a "$DB" | sed 's/public\.a\b/archive.a/g' | psql -Xq -v ON_ERROR_STOP=1 "$DB""#,
+    )?;
+    sql.run("DROP TABLE public.a")?;
+    cluster.restart(CONNECTOR)?;
+    expect_no_index(&cluster, "archive.a")
+}
+
+/// Checks that the table has not taken the place of `a`.
+fn expect_no_index(cluster: &Cluster, table: &str) -> Result<()> {
+    let mut sql = cluster.sql()?;
     await_upkeep(&mut sql)?;
-    restore_and(&cluster, "-t a -t copy", "ALTER TABLE a RENAME TO c")?;
-    expect_tables(&cluster, ["c", "b"])?;
-    sql.run("DROP TABLE c; ALTER TABLE copy RENAME TO archive")?;
-    await_upkeep(&mut sql)?;
-    assert_fails(sql.search("archive", "{}"), "42P01", "no such index");
-    expect_in_shop(&cluster, 1)
+    assert_fails(sql.search(table, "{}"), "42P01", "no such index");
+    expect_in_shop(cluster, 1)
 }

@@ -156,7 +156,13 @@ fn a_table_from_before_its_mapped_column_took_a_name_does_not_show_the_other() -
     sql.run("ALTER TABLE a DROP hash; ALTER TABLE a RENAME digest TO hash")?;
     await_upkeep(&mut sql)?;
     run(&cluster, r#"pg_restore --clean -d "$DB" a"#)?;
-    assert_eq!(first_source(&cluster, "a")?, json!({"digest": "public"}));
+    expect_refusal(&cluster, "a", None)
+}
+
+/// Checks that the index shows nothing, and cannot be built with this body.
+fn expect_refusal(cluster: &Cluster, table: &str, body: Option<&str>) -> Result<()> {
+    assert_fails(build_after(cluster, table, "", body), "22023", "a body with mappings");
+    assert_eq!(cluster.http(0).get(&format!("/{table}/_search?timeout=1s"))?.status, 503);
     Ok(())
 }
 
@@ -270,12 +276,8 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
         )?;
         build(rebuild)?;
         run(&cluster, r#"pg_restore -1 --clean -d "$DB" first"#)?;
-        build(rebuild)?;
-        assert_eq!(first_source(&cluster, "t")?, json!({"public": "public"}));
-        let partial =
-            r#"SELECT snapdex.rebuild_index('t', '{"settings": {"number_of_shards": 2}}')"#;
-        build(partial)?;
-        assert_eq!(first_source(&cluster, "t")?, json!({"public": "public"}));
+        expect_refusal(&cluster, "t", None)?;
+        expect_refusal(&cluster, "t", Some(r#"'{"settings": {"number_of_shards": 2}}'"#))?;
     }
     Ok(())
 }
@@ -297,10 +299,8 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
             ))?;
             await_build(&cluster, table)?;
             let dump = |file| run(&cluster, &format!(r#"pg_dump -Fc -t {table} "$DB" -f {file}"#));
-            let restore = |file| {
-                run(&cluster, &format!(r#"pg_restore -1 --clean -d "$DB" {file}"#))?;
-                build_after(&cluster, table, "", None)
-            };
+            let restore =
+                |file| run(&cluster, &format!(r#"pg_restore -1 --clean -d "$DB" {file}"#));
             dump("first")?;
             let renaming = format!(
                 "ALTER TABLE {table} DROP note; ALTER TABLE {table} RENAME public TO note;"
@@ -310,6 +310,7 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
             if is_restored_twice {
                 dump("second")?;
                 restore("second")?;
+                build_after(&cluster, table, "", None)?;
             } else {
                 build_after(
                     &cluster,
@@ -319,7 +320,7 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
                 )?;
             }
             restore("first")?;
-            assert_eq!(first_source(&cluster, table)?, json!({"public": "public"}));
+            expect_refusal(&cluster, table, None)?;
         }
     }
     Ok(())

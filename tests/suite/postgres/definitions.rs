@@ -105,7 +105,8 @@ fn a_table_from_before_a_swap_of_names_does_not_show_the_other_column() -> Resul
     dump("after")?;
     for _ in 0..2 {
         restore("before")?;
-        assert_eq!(first_source(&cluster, "people")?, json!({"name": "Ann"}));
+        assert_fails(sql.run("SELECT snapdex.rebuild_index('people')"), "22023", "[email]");
+        assert_eq!(cluster.http(0).get("/people/_search?timeout=1s")?.status, 503);
     }
     restore("after")?;
     assert_eq!(first_source(&cluster, "people")?, json!({"email": "Ann"}));

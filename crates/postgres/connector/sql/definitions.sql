@@ -37,16 +37,18 @@ CREATE OR REPLACE FUNCTION snapdex.namesakes(own uuid, names text[]) RETURNS uui
 $$;
 
 -- The definitions that no table's row of snapdex.indexes has, although their indexes were never dropped.
+-- Only a table with the recorded schema and name can take one over.
 -- One `is_displaced` once another index has taken its name or an alias.
 CREATE OR REPLACE FUNCTION snapdex.awaiting_definitions()
 RETURNS TABLE (id uuid, request uuid, namesake_table oid, is_displaced boolean) LANGUAGE sql STABLE AS $$
-    SELECT id, request, root,
+    SELECT id, request,
+        (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE nspname = awaiting.schema_and_table[1] AND relname = awaiting.schema_and_table[2] LIMIT 1),
         NOT coalesce(namesakes, '{}') @> (
-            SELECT snapdex.namesakes(awaiting.id,
-                aliases || coalesce(name, (coalesce(snapdex.schema_and_table(root), awaiting.schema_and_table))[2]::text))
+            SELECT snapdex.namesakes(awaiting.id, aliases || coalesce(name, awaiting.schema_and_table[2]::text))
             FROM jsonb_populate_record(NULL::snapdex.indexes, asked))
     FROM (
-        SELECT id, r.request, asked, namesakes, d.schema_and_table, snapdex.restored_table(id, d.schema_and_table) AS root
+        SELECT id, r.request, asked, namesakes, d.schema_and_table
         FROM snapdex.request_details r JOIN snapdex.definitions d USING (id)
         WHERE asked IS NOT NULL AND id NOT IN (SELECT id FROM snapdex.requests() JOIN pg_class c ON c.oid = relation)
         OFFSET 0
@@ -69,12 +71,25 @@ BEGIN
         AND NOT EXISTS (SELECT FROM snapdex.indexes own WHERE own.relation = namesake_table);
 END $$;
 
--- Gives the table's returned index, if it has one, its row of snapdex.indexes.
+-- Gives the table's returned index, if it has one, its row of snapdex.indexes. Its columns are compared as they are now.
 CREATE OR REPLACE FUNCTION snapdex.reinstate(root regclass) RETURNS void LANGUAGE sql AS $$
-    INSERT INTO snapdex.indexes
-    SELECT relation, body, name, aliases, columns, origin, request FROM snapdex.returned_requests() WHERE relation = root
-    ON CONFLICT DO NOTHING
+    WITH returned AS (
+        SELECT * FROM snapdex.returned_requests() WHERE relation = root
+    ), reinstated AS (
+        INSERT INTO snapdex.indexes SELECT relation, body, name, aliases, columns, origin, request FROM returned
+        ON CONFLICT DO NOTHING RETURNING relation
+    )
+    INSERT INTO snapdex.takeovers SELECT id, snapdex.origin(root), snapdex.column_marks(root) FROM returned JOIN reinstated USING (relation)
+    ON CONFLICT (id) DO UPDATE SET origin = excluded.origin, columns = excluded.columns
 $$;
+
+-- An earlier release kept no record of a takeover. One that it has refused must not pass for a part of a full dump.
+INSERT INTO snapdex.takeovers
+SELECT id, snapdex.origin(i.relation), '{}' FROM snapdex.requests() i JOIN snapdex.definitions d USING (id)
+WHERE d.origin <> snapdex.origin(i.relation) AND EXISTS (
+    SELECT FROM snapdex.builds b WHERE b.request IN (i.request::text, d.request::text) AND error ~ 'not certain which column')
+    AND id NOT IN (SELECT id FROM snapdex.takeovers)
+ON CONFLICT DO NOTHING;
 
 -- Each index, with the names that it answers to and the request that it should be built for.
 -- `is_accepted` says whether that build goes by snapdex.definitions or by the body in snapdex.indexes.
@@ -97,7 +112,7 @@ CREATE OR REPLACE FUNCTION snapdex.current_indexes() RETURNS TABLE (
     WHERE snapdex.is_marked(i.relation) OR snapdex.origin(i.relation) IN (i.origin, d.origin)
 $$;
 
--- Records the tables' names and their columns' marks, and gives up the definitions whose tables are not coming
+-- Records the tables' names and their columns' names and marks, and gives up the definitions whose tables are not coming
 -- back. A restore creates a table again at once. An archive that is loaded later must not rejoin the live ones.
 CREATE OR REPLACE FUNCTION snapdex.follow_tables() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -107,7 +122,7 @@ BEGIN
     FROM snapdex.requests() i JOIN snapdex.definitions former USING (id), snapdex.schema_and_table(i.relation) place, LATERAL (
         -- An earlier release's record stays while its table is too busy to be marked.
         SELECT CASE WHEN count(mark) > 0 THEN snapdex.column_marks(i.relation) ELSE former.present_columns END
-        FROM snapdex.marked_columns(i.relation)
+        FROM unnest(snapdex.own_marks(i.relation)) mark
     ) it (marks)
     WHERE i.id = d.id AND place IS NOT NULL AND CASE
         WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (marks, place) THEN d.origin = snapdex.origin(i.relation) END;
@@ -145,5 +160,9 @@ BEGIN
         RETURNING d.id
     )
     DELETE FROM snapdex.request_details WHERE id IN (TABLE abandoned);
-    PERFORM snapdex.follow_body_triggers();
+    DELETE FROM snapdex.takeovers WHERE id IN (
+        SELECT id FROM snapdex.takeovers WHERE id NOT IN (
+            SELECT id FROM snapdex.definitions d WHERE NOT EXISTS (
+                SELECT FROM snapdex.requests() i JOIN pg_class c ON c.oid = relation WHERE i.id = d.id AND d.origin = snapdex.origin(relation)))
+        FOR UPDATE SKIP LOCKED);
 END $$;

@@ -180,7 +180,7 @@ BEGIN
     LOOP
         PERFORM snapdex.expect_index(root);
         SELECT refusal INTO failure FROM snapdex.requests() i JOIN snapdex.definitions d
-            ON d.id = i.id AND d.refused = i.request WHERE i.relation = root;
+            ON d.id = i.id AND d.refused = i.request WHERE i.relation = root AND refusal IS NOT NULL;
         EXIT WHEN FOUND;
         SELECT b.error INTO failure FROM snapdex.current_indexes() i JOIN snapdex.builds b
             ON b.relation = i.relation AND b.request = i.request::text WHERE i.relation = root;

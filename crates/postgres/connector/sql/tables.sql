@@ -84,7 +84,8 @@ CREATE TABLE IF NOT EXISTS snapdex.cached (
 -- Both arrays go by the columns' numbers at `origin`. `columns` has the names that the body uses, and NULL
 -- for those that the index does not read. `present_columns` has the table's snapdex.column_marks, for the sake
 -- of dumps. Earlier releases kept the columns' names there.
--- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why.
+-- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why, until
+-- a build begins that is no outcome of that request.
 -- `missing_since` is when the definition was found to lack its table, which a restore may bring back.
 -- `namesakes` are the other indexes with which it last shared an alias.
 CREATE TABLE IF NOT EXISTS snapdex.definitions (
@@ -101,8 +102,7 @@ CREATE TABLE IF NOT EXISTS snapdex.definitions (
     missing_since timestamptz,
     namesakes uuid[]
 );
--- `renames` has the former name, the new name and the column's place, in turn, for each renaming of a column
--- that the index reads. The place is empty if a restore has moved the column. Only an earlier release's dumps fill it.
+-- `renames` is unused, and is there for earlier releases' dumps.
 DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'snapdex.definitions'::regclass AND attname = 'renames') THEN
         ALTER TABLE snapdex.definitions ADD renames text[];
@@ -118,11 +118,16 @@ CREATE TABLE IF NOT EXISTS snapdex.markings (
     PRIMARY KEY (relation, version)
 );
 
--- The index for which each argument of the trigger snapdex_body was first seen. See `restored_tables.sql`.
-CREATE TABLE IF NOT EXISTS snapdex.body_owners (argument bytea PRIMARY KEY, id uuid NOT NULL);
+-- The marks that each table's columns were first given, or were first seen with, by their numbers. Only whoever has
+-- locked the table writes its row, which outlives the index.
+CREATE TABLE IF NOT EXISTS snapdex.table_marks (origin text PRIMARY KEY, relation oid NOT NULL, marks text[] NOT NULL);
 
--- The tables that have been seen with our triggers and no index.
-CREATE TABLE IF NOT EXISTS snapdex.copies (relation oid, schema_and_table name[], PRIMARY KEY (relation, schema_and_table));
+-- The snapdex.column_marks that a restored table had when it took an index over, until that has been built.
+CREATE TABLE IF NOT EXISTS snapdex.takeovers (id uuid PRIMARY KEY, origin text NOT NULL, columns text[] NOT NULL);
+
+-- An earlier release looked for a restored table under other names too.
+DROP FUNCTION IF EXISTS snapdex.restored_table, snapdex.follow_body_triggers, snapdex.body_triggers;
+DROP TABLE IF EXISTS snapdex.body_owners, snapdex.copies;
 
 -- How each table's last build ended. Only the first release's dumps fill `columns`.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);

@@ -14,7 +14,7 @@ use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
 use crate::backfill::{self, RowsError};
-use crate::build_record::record_failure;
+use crate::build_record::{record_failure, record_start};
 use crate::catalogue::{CatalogueRow, TableId};
 use crate::earlier_writers::await_writers;
 use crate::generations::{Build, BuiltGeneration, Capture};
@@ -122,7 +122,7 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     let table = row.table;
     let session = tenure.server.connect().await?;
     session.batch_execute(TIMEOUTS).await?;
-    session.execute("DELETE FROM snapdex.builds WHERE relation = $1", &[&table]).await?;
+    record_start(&session, table).await?;
     if !row.is_prepared {
         session.execute("SELECT snapdex.reinstate($1::oid)", &[&table]).await?;
         restored_triggers::await_all(&session, table).await?;

@@ -28,12 +28,26 @@ const ACCEPT: &str = "
     ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
         present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8, renames = NULL";
 
+/// A refusal is forgotten once the former definition has had a build of its own since. That is the one which
+/// follows at once if the index was stale, and otherwise the one that it had already.
+const RECORD_START: &str = "
+    WITH forgotten AS (
+        UPDATE snapdex.definitions d SET refusal = NULL FROM snapdex.current_indexes() i
+        WHERE d.id = i.id AND i.relation = $1::oid AND refusal IS NOT NULL
+            AND d.request::text IN (SELECT request FROM snapdex.builds)
+    )
+    DELETE FROM snapdex.builds WHERE relation = $1";
+
 const RECORD_FAILURE: &str = "
     WITH refusal AS (
         UPDATE snapdex.definitions d SET refused = i.request, refusal = $3 FROM snapdex.current_indexes() i
         WHERE $4 AND d.id = i.id AND i.relation = $1::oid AND i.request::text = $2 AND NOT is_accepted
+        RETURNING d.request::text
+    ), of_former_tables AS (
+        DELETE FROM snapdex.builds WHERE relation <> $1 AND request IN (TABLE refusal)
     )
-    INSERT INTO snapdex.builds VALUES ($1, $2, $3) ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3";
+    INSERT INTO snapdex.builds VALUES ($1, coalesce((SELECT request FROM refusal WHERE NOT $5), $2), $3)
+    ON CONFLICT (relation) DO UPDATE SET request = excluded.request, error = $3";
 
 /// The first release went by the generation's aliases, even if a later request had others.
 const KEEP_ALIASES: &str = "
@@ -95,6 +109,12 @@ pub async fn migrate(session: &Session, table: TableId, capture: &Capture) -> Re
     Definition { origin, columns, present_columns, ..asked }.accept(session, table, capture).await
 }
 
+/// Has `wait_for_index` wait for the build that begins.
+pub async fn record_start(session: &Session, table: TableId) -> Result<()> {
+    session.execute(RECORD_START, &[&table]).await?;
+    Ok(())
+}
+
 /// Tells `wait_for_index` of a failure. If a new body is to blame, the index goes back to the definition
 /// that it had. Otherwise the request stands, and is tried again. So it does if a row is to blame and the
 /// index `is_stale`, since its former definition may no longer fit the table.
@@ -109,6 +129,8 @@ pub async fn record_failure(
         || error.is::<UnreadableValue>();
     let is_refused = is_lasting && !(is_stale && error.is::<RowsError>());
     let text = format!("{error:#}").replace('\0', "\\0");
-    session.execute(RECORD_FAILURE, &[&row.table, &row.request, &text, &is_refused]).await?;
+    session
+        .execute(RECORD_FAILURE, &[&row.table, &row.request, &text, &is_refused, &is_stale])
+        .await?;
     Ok(())
 }

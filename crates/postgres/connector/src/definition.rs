@@ -9,31 +9,30 @@
 
 use anyhow::{Result, bail};
 use snapdex_protocol::stable_hash;
-use snapdex_relay::column_places::Rename;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 
 use crate::catalogue::TableId;
 use crate::login::Session;
 
 const ACCEPTED: &str = "
-    SELECT id::text, body, origin, columns, present_columns, true, coalesce(renames, '{}'), false
+    SELECT id::text, body, origin, columns, present_columns, true, false
     FROM snapdex.definitions
     WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
 
 pub const REQUESTED: &str = "
     SELECT id::text, body, origin, columns,
         coalesce((SELECT snapdex.asked_marks(asked) FROM snapdex.request_details r WHERE r.request = i.request), columns),
-        false, '{}'::text[],
+        false,
         EXISTS (SELECT FROM snapdex.request_details r WHERE r.request = i.request AND asked ? 'is_partial')
     FROM snapdex.requests() i WHERE relation = $1::oid";
 
 /// What the request's body is merged into, oldest first.
 const AMENDED: &str = "
-    SELECT d.id::text, d.body, d.origin, d.columns, present_columns, true, coalesce(renames, '{}'), false, 0 AS place
+    SELECT d.id::text, d.body, d.origin, d.columns, present_columns, true, false, 0 AS place
     FROM snapdex.definitions d JOIN snapdex.requests() USING (id) WHERE relation = $1::oid
     UNION ALL
     SELECT id::text, it.body, it.origin, it.columns, coalesce(snapdex.asked_marks(earlier), it.columns),
-        false, '{}', earlier ? 'is_partial', place
+        false, earlier ? 'is_partial', place
     FROM snapdex.indexes JOIN snapdex.request_details USING (request),
         jsonb_array_elements(asked -> 'unbuilt') WITH ORDINALITY unbuilt (earlier, place),
         jsonb_populate_record(NULL::snapdex.indexes, earlier) it
@@ -52,7 +51,6 @@ pub struct Definition {
     pub columns: Vec<Option<String>>,
     pub present_columns: Vec<String>,
     pub is_accepted: bool,
-    pub renames: Vec<Rename>,
     /// Whether its body is one of `rebuild_index`, which says only what changes.
     pub is_partial: bool,
 }
@@ -110,16 +108,9 @@ impl Definition {
             columns: row.get(3),
             present_columns: row.get(4),
             is_accepted: row.get(5),
-            renames: decode_renames(row.get(6)),
-            is_partial: row.get(7),
+            is_partial: row.get(6),
         }
     }
-}
-
-fn decode_renames(texts: Vec<String>) -> Vec<Rename> {
-    let decode =
-        |[from, to, place]: [String; 3]| Rename { names: [from, to], place: place.parse().ok() };
-    texts.as_chunks().0.iter().cloned().map(decode).collect()
 }
 
 /// Two generations with the same digest read the same columns, and give the same answers.

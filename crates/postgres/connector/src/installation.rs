@@ -15,10 +15,9 @@ use crate::spare_definitions::SpareDefinitions;
 const SCRIPT: &str = concat!(
     include_str!("../sql/tables.sql"),
     include_str!("../sql/catalogue.sql"),
-    include_str!("../sql/restored_tables.sql"),
+    include_str!("../sql/column_marks.sql"),
     include_str!("../sql/definitions.sql"),
     include_str!("../sql/names.sql"),
-    include_str!("../sql/column_marks.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/timeline.sql"),
     include_str!("../sql/dumped_bodies.sql"),

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use snapdex_query::widen_fields;
 use snapdex_relay::collation::{self, BYTEWISE};
-use snapdex_relay::definition::{IndexName, Naming, StoredDefinition, doubtful_column_error};
+use snapdex_relay::column_marks::other_key_error;
+use snapdex_relay::definition::{IndexName, Naming, StoredDefinition};
 use snapdex_relay::projection::{Projection, infer_mapping};
 use snapdex_relay::sql_type::{built_in, of_extension};
 use snapdex_relay::table::{Attribute, TableColumns};
@@ -18,13 +19,14 @@ use crate::catalogue::{CatalogueRow, Fingerprint};
 use crate::definition::{Amendments, Definition};
 use crate::login::Session;
 use crate::pgoutput::RelationColumn;
-use crate::restored_columns::Restored;
+use crate::restored_columns::{Restored, Takeover, find_by_order};
 
 const INDEX: &str = "
     SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex.column_names(relation),
         (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p'),
-        ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r'), snapdex.column_marks(relation)
-    FROM snapdex.indexes WHERE relation = $1::oid";
+        ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r'), snapdex.column_marks(relation),
+        t.origin, t.columns
+    FROM snapdex.requests() LEFT JOIN snapdex.takeovers t USING (id) WHERE relation = $1::oid";
 
 const COLUMNS: &str = "
     SELECT attnum, attname::text, atttypid, atttypmod, attgenerated <> '', b.id, b.modifier, b.is_array,
@@ -52,6 +54,9 @@ struct Table {
     columns: Vec<TableColumn>,
     /// Its `snapdex.column_marks`.
     marks: Vec<String>,
+    origin: String,
+    /// There is one if it has replaced the table that the definition was for.
+    takeover: Option<Takeover>,
 }
 
 #[derive(Clone)]
@@ -80,14 +85,17 @@ impl Layout {
             key: index.try_get::<_, Vec<i16>>(3)?.into_iter().map(column_index).collect(),
             columns: columns.iter().map(TableColumn::of).collect(),
             marks: index.get(5),
+            origin: index.get(1),
+            takeover: index
+                .get::<_, Option<_>>(6)
+                .map(|origin| Takeover { origin, columns: index.get(7) }),
         };
         let mut stored = Definition::read(session, row.table).await?;
-        let origin: String = index.get(1);
         if stored.is_partial {
             let amendments = Amendments::read(session, row.table).await?;
-            table.merge(&amendments, &mut stored, &origin, index.get(2))?;
+            table.merge(&amendments, &mut stored, index.get(2))?;
         }
-        let then = table.as_defined(&stored, stored.origin != origin)?;
+        let then = table.as_defined(&stored)?;
         // A new body must fit as it is.
         let widened = if stored.is_accepted { then.widened_body(&stored.body)? } else { None };
         let body = then.present_body(widened.as_ref().unwrap_or(&stored.body))?;
@@ -112,7 +120,7 @@ impl Layout {
                 .rearranged(|it| read.partition_point(|&other| other < it) as u16),
             fingerprint: row.fingerprint(&read),
         };
-        stored.origin = origin;
+        stored.origin = table.origin;
         stored.present_columns = table.marks;
         stored.columns = vec![None; stored.present_columns.len()];
         let defined = then.columns.into_iter().filter(|it| it.is_defined).map(|it| it.attribute);
@@ -133,41 +141,66 @@ impl Layout {
 impl Table {
     /// The table with only the columns that the definition may read, by the names that its body uses.
     /// A column that has joined the primary key since is there too, but is never inferred.
-    fn as_defined(&self, stored: &Definition, is_restored: bool) -> Result<Table> {
-        let places = match is_restored {
-            true if stored.has_marks() => stored.find_by_marks(&self.marks),
-            true => stored.find_by_names(
+    fn as_defined(&self, stored: &Definition) -> Result<Table> {
+        let is_restored = stored.origin != self.origin;
+        let takeover =
+            self.takeover.as_ref().filter(|it| is_restored && it.origin != stored.origin);
+        let places = match takeover {
+            Some(it) => stored.find_after(it, &self.find_own(&it.origin, &it.columns)),
+            None if is_restored && !stored.has_marks() => stored.find_by_names(
                 &Vec::from_iter(self.columns.iter().map(|it| &*it.declared.name)),
                 |one, other| self.may_be_swapped([one, other], &stored.body),
             ),
-            false => Vec::from_iter((0..stored.columns.len() as u16).map(|index| {
-                let place = self.columns.iter().position(|it| it.attribute.column_index == index);
-                place.map_or(Restored::Dropped, Restored::At)
-            })),
+            None => self.find_own(&stored.origin, &stored.present_columns),
         };
         let mut then = self.clone();
         let mut doubtful = Vec::new();
-        for (name, place) in stored.columns.iter().zip(places) {
-            match (name, place) {
+        for (index, (name, place)) in stored.columns.iter().zip(&places).enumerate() {
+            match (name, *place) {
                 (Some(name), Restored::At(place)) => {
                     then.columns[place].attribute.column.name.clone_from(name);
                     then.columns[place].is_defined = true;
                 }
-                (Some(name), Restored::Doubtful) => doubtful.push(name),
+                (Some(name), Restored::Doubtful(difference)) => {
+                    doubtful.push((stored.last_name(index).unwrap_or(name), difference))
+                }
                 _ => {}
             }
         }
+        let is_new_to_key = |&(place, it): &(usize, &TableColumn)| {
+            let index = places.iter().position(|&it| it == Restored::At(place));
+            self.key.contains(&it.attribute.column_index)
+                && !it.is_defined
+                && !index.is_some_and(|it| stored.had_in_key(it))
+        };
+        let new_to_key = then.columns.iter().enumerate().find(is_new_to_key);
+        let other_key = new_to_key.map(|(_, it)| other_key_error(&it.declared.name));
         then.columns.retain(|it| it.is_defined || self.key.contains(&it.attribute.column_index));
 
         // A request that has yet to be built lists all the columns, and its body may do without these.
-        if let Some(name) = doubtful.first()
+        if let Some((name, difference)) = doubtful.first()
             && (stored.is_accepted
                 || infer_mapping(&then, &stored.body)?.body != stored.body
                 || Projection::parse(&then, &stored.body).is_err())
         {
-            bail!(doubtful_column_error(name));
+            bail!(difference.error(name));
         }
-        Ok(then)
+        match other_key {
+            Some(error) if takeover.is_some() => bail!(error),
+            _ => Ok(then),
+        }
+    }
+
+    /// What has become of the columns that were `recorded` of this very table, when it had that `origin`.
+    fn find_own(&self, origin: &str, recorded: &[String]) -> Vec<Restored> {
+        if origin != self.origin {
+            return find_by_order(recorded, &self.marks);
+        }
+        let by_number = |index| {
+            let place = self.columns.iter().position(|it| it.attribute.column_index == index);
+            place.map_or(Restored::Dropped, Restored::At)
+        };
+        (0..recorded.len() as u16).map(by_number).collect()
     }
 
     /// Whether `body` could have been built if each of these columns then had the other's name.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_query::rename_column;
-use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
+use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 
 /// Where an index's name comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,14 +107,6 @@ impl StoredDefinition {
     pub fn keeps_from(&self, name: &str, is_new: bool) -> bool {
         self.name.text == name || (is_new && self.aliases.iter().any(|it| it == name))
     }
-}
-
-/// The refusal to build an index whose `column` may be another since its table was restored.
-pub fn doubtful_column_error(column: &str) -> Error {
-    ErrorKind::Invalid.because(format!(
-        "the table has been restored, and it is not certain which column was [{column}]; give \
-         snapdex.rebuild_index a body with mappings"
-    ))
 }
 
 /// The columns that a definition's body names.

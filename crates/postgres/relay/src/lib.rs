@@ -10,7 +10,6 @@ pub mod backend;
 pub mod backend_snapshots;
 pub mod collation;
 pub mod column_marks;
-pub mod column_places;
 pub mod commit_order;
 pub mod definition;
 pub mod held_snapshots;

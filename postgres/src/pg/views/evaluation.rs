@@ -98,16 +98,6 @@ impl RowExpression {
         Ok(RowExpression::Computed(tree.expect("a node has a text"), kind))
     }
 
-    pub(super) fn reads(&self, column_index: u16) -> bool {
-        match self {
-            RowExpression::Column(it) => it.column_index == column_index,
-            // The number 0 stands for the whole row.
-            RowExpression::Computed(tree, _) => {
-                [0, column_index + 1].iter().any(|it| tree.contains(&format!(":varattno {it} ")))
-            }
-        }
-    }
-
     pub fn kind(&self) -> SqlType {
         match self {
             RowExpression::Column(MappedColumn { kind, .. }) | RowExpression::Computed(_, kind) => {

@@ -6,7 +6,7 @@ use pgrx::pg_sys::{self, HeapTuple, Oid};
 
 use super::TableProjection;
 use crate::pg::dependencies::{Dependency, DependencyKind};
-use crate::pg::system_catalogue::{dependencies, form, long_value, scan};
+use crate::pg::system_catalogue::{dependencies, form, long_value, referenced, scan};
 use crate::pg::table_identity::{
     self, PG_CONSTRAINT, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels,
     row_version,
@@ -101,6 +101,13 @@ impl TableId {
         let all = dependencies(PG_REWRITE.into(), rule_id(self, snapshot), snapshot.0).into_iter();
         all.filter(|it| it.0 == pg_sys::RelationRelationId).map(|it| TableId(it.1.into())).collect()
     }
+}
+
+/// The table and the number of each column that a view's query names.
+pub(super) fn selected_columns(view: TableId, snapshot: &Snapshot) -> BTreeSet<(TableId, i32)> {
+    let all = referenced(PG_REWRITE.into(), rule_id(view, snapshot), b'n', snapshot.0).into_iter();
+    let columns = all.filter(|it| it.0 == pg_sys::RelationRelationId);
+    columns.map(|(_, table, number)| (TableId(table.into()), number)).collect()
 }
 
 /// Whether some of these columns are unique at every instant.

@@ -14,6 +14,7 @@ mod immutability;
 mod join_order;
 mod node;
 mod privileges;
+mod query_text;
 mod reader;
 mod row_arguments;
 mod table_projection;
@@ -25,6 +26,7 @@ use pgrx::pg_sys;
 
 pub use self::identity::{view_dependencies, view_identity};
 pub(super) use self::node::Node;
+pub use self::query_text::is_same_query;
 pub use self::reader::ViewReader;
 pub use self::table_projection::{TableProjection, TableRowReader};
 use super::{Table, TableId};

@@ -62,11 +62,6 @@ pub struct TableRowReader {
 type RowParts = (Vec<Option<Key>>, Vec<Value>);
 
 impl TableProjection {
-    /// Whether one of its values is computed from the column. It may read others to filter or to join.
-    pub fn has_value_of(&self, column_index: u16) -> bool {
-        self.values.iter().any(|it| self.expressions[it.expression].reads(column_index))
-    }
-
     /// Whether a parallel worker may compute it. Any added type but an enum may hide a domain, whose
     /// constraints can call any function.
     pub fn is_parallel_safe(&self) -> bool {

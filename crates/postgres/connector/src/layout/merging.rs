@@ -20,13 +20,12 @@ struct Merged {
 }
 
 impl Table {
-    /// Replaces the body and the columns of `last` with those of the whole definition. `origin` and
-    /// `names` are the table's present ones.
+    /// Replaces the body and the columns of `last` with those of the whole definition. `names` are the
+    /// table's present ones.
     pub(super) fn merge(
         &self,
         amendments: &Amendments,
         last: &mut Definition,
-        origin: &str,
         names: Vec<String>,
     ) -> Result<()> {
         let Amendments { accepted, unbuilt, names: index_names } = amendments;
@@ -38,10 +37,10 @@ impl Table {
                 readable: Err(ErrorKind::Invalid.because(never_built).into()),
             };
             for earlier in accepted.iter().chain(unbuilt) {
-                merged = self.apply(merged, earlier, origin)?;
+                merged = self.apply(merged, earlier)?;
             }
             merged.body = merge_bodies(&merged.body, index_names)?.body;
-            let Merged { body, readable } = self.apply(merged, last, origin)?;
+            let Merged { body, readable } = self.apply(merged, last)?;
             readable?.expect_no_new_fields(&Projection::parse(self, &body)?.0)?;
             anyhow::Ok(body)
         };
@@ -51,17 +50,17 @@ impl Table {
             Err(_) if !unbuilt.is_empty() && has_fields() => attempt(&[]),
             outcome => outcome,
         }?;
-        last.origin = origin.into();
+        last.origin.clone_from(&self.origin);
         last.columns = names.iter().cloned().map(Some).collect();
         last.present_columns = names;
         Ok(())
     }
 
-    fn apply(&self, former: Merged, next: &Definition, origin: &str) -> Result<Merged> {
+    fn apply(&self, former: Merged, next: &Definition) -> Result<Merged> {
         let is_whole = !next.is_partial;
         let has_fields = is_whole || !merge_bodies("{}", &next.body)?.keeps_fields;
         // If its columns are in doubt, its settings and aliases still count.
-        let (body, columns) = match self.with_present_body(next, has_fields, origin) {
+        let (body, columns) = match self.with_present_body(next, has_fields) {
             Ok((body, columns)) => (body, Ok(columns)),
             Err(error) => (next.body.clone(), Err(error)),
         };
@@ -76,10 +75,9 @@ impl Table {
         &self,
         stored: &Definition,
         has_fields: bool,
-        origin: &str,
     ) -> Result<(String, StoredDefinition)> {
         stored.expect_known()?;
-        let then = self.as_defined(stored, stored.origin != origin)?;
+        let then = self.as_defined(stored)?;
         let widened = if stored.is_accepted { then.widened_body(&stored.body)? } else { None };
         let mut body = widened.unwrap_or_else(|| stored.body.clone());
         if has_fields {

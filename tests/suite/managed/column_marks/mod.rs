@@ -1,10 +1,15 @@
-//! A restored table's columns are known by their marks, with the extension and the connector.
+//! A restored table takes an index over only with the recorded names, marks and order, with the extension and
+//! the connector.
 
-use snapdex_tests::{Release, Signal};
+mod upgrades;
+mod views;
+mod written_once;
 
 use super::definitions::{dump, first_source, restore};
-use super::restores::{await_build, await_marks, build_after, mapping_of, run};
+use super::restores::{await_build, await_marks, await_upkeep, build_after, mapping_of, run};
 use super::*;
+use crate::postgres::databases::connect;
+use crate::postgres::restart_with;
 
 /// A table with one row, whose index maps one column.
 struct Table<'a> {
@@ -40,11 +45,41 @@ impl<'a> Table<'a> {
         self.cluster.sql()?.run(&String::from_iter(commands)).map(drop)
     }
 
+    fn swap(&self, one: &str, other: &str) -> Result<()> {
+        let pairs = [(one, "swapped"), (other, one), ("swapped", other)];
+        self.alter(
+            &pairs.map(|(from, to)| format!("RENAME {from} TO {to}")).each_ref().map(|it| &**it),
+        )
+    }
+
+    /// Its columns' marks, in their order.
+    fn marks(&self) -> Result<String> {
+        self.cluster.sql()?.value(&format!(
+            "SELECT string_agg(substring(attoptions::text, 'n_distinct_inherited=([^,}}]*)'), ' ' ORDER BY attnum)
+             FROM pg_attribute WHERE attrelid = '{}'::regclass",
+            self.name
+        ))
+    }
+
     fn dump(&self, file: &str) -> Result<()> {
         run(self.cluster, &format!(r#"pg_dump --clean -t '{}*' "$DB" -f {file}"#, self.name))
     }
 
+    /// As an earlier release would. The connector needs the rest of what an index adds to a dump.
+    fn dump_without_marks(&self, file: &str) -> Result<()> {
+        self.dump(file)?;
+        run(self.cluster, &format!("sed -i '/n_distinct/d' {file}"))
+    }
+
+    /// Restores it once the connector has recorded its columns' names.
     fn restore(&self, file: &str) -> Result<()> {
+        if self.cluster.connector().is_some() {
+            await_upkeep(&mut self.cluster.sql()?)?;
+        }
+        self.restore_unseen(file)
+    }
+
+    fn restore_unseen(&self, file: &str) -> Result<()> {
         run(self.cluster, &format!(r#"psql -Xq1 -v ON_ERROR_STOP=1 "$DB" -f {file}"#))
     }
 
@@ -55,10 +90,13 @@ impl<'a> Table<'a> {
     }
 
     fn expect_refusal(&self) -> Result<()> {
-        // `wait_for_index` reports a refused body until the next request, so that one comes first.
-        for body in [Some(r#"'{"settings": {"number_of_shards": 2}}'"#), None] {
+        self.expect_refusal_for("not certain which column")
+    }
+
+    fn expect_refusal_for(&self, difference: &str) -> Result<()> {
+        for body in [None, Some(r#"'{"settings": {"number_of_shards": 2}}'"#)] {
             let rebuilt = build_after(self.cluster, self.name, "", body);
-            assert_fails(rebuilt, "22023", "not certain which column");
+            assert_fails(rebuilt, "22023", difference);
         }
         let search = format!("/{}/_search?timeout=1s", self.name);
         assert_ne!(self.cluster.http(0).get(&search)?.status, 200, "{}", self.name);
@@ -78,11 +116,35 @@ fn with_both(cases: &[fn(&Cluster) -> Result<()>]) -> Result<()> {
 fn a_dump_that_has_the_mapped_column_needs_no_body() -> Result<()> {
     with_both(&[
         after_a_dropped_column,
-        after_two_names_moved_along,
         after_a_retired_column,
         before_the_column_was_mapped,
         of_a_partitioned_table,
     ])
+}
+
+#[test]
+fn a_dump_from_before_a_renaming_or_another_key_needs_a_body() -> Result<()> {
+    with_both(&[before_two_names_moved_along, with_another_key, with_columns_in_another_order])
+}
+
+#[test]
+fn a_renaming_after_the_takeover_is_followed() -> Result<()> {
+    with_both(&[|cluster| {
+        let table = Table::create(cluster, "items", "public note")?;
+        table.index("public")?;
+        table.dump("dump")?;
+        // Without its key, the table cannot be indexed.
+        run(cluster, "sed -i '/ADD CONSTRAINT items_pkey/s/.*/    ADD later int;/' dump")?;
+        table.restore("dump")?;
+        if cluster.connector().is_some() {
+            // Nor can the connector finish what it begins with the takeover.
+            assert_fails(await_build(cluster, "items"), "22023", "primary key");
+        }
+        table.swap("public", "note")?;
+        table.alter(&["ADD PRIMARY KEY (id)"])?;
+        build_after(cluster, "items", "", None)?;
+        table.expect("note", "public")
+    }])
 }
 
 #[test]
@@ -99,7 +161,7 @@ fn after_a_dropped_column(cluster: &Cluster) -> Result<()> {
     table.expect("title", "title")
 }
 
-fn after_two_names_moved_along(cluster: &Cluster) -> Result<()> {
+fn before_two_names_moved_along(cluster: &Cluster) -> Result<()> {
     let table = Table::create(cluster, "moved", "note public")?;
     table.index("public")?;
     table.dump("first")?;
@@ -109,9 +171,37 @@ fn after_two_names_moved_along(cluster: &Cluster) -> Result<()> {
     table.expect("note", "public")?;
     table.alter(&["ADD public text"])?;
     table.restore("first")?;
-    table.expect("public", "public")?;
+    table.expect_refusal_for("[note], since the one with that name has another mark")?;
     table.restore("second")?;
-    table.expect("note", "public")
+    table.expect("note", "public")?;
+    table.restore("first")?;
+    table.remap("public")?;
+    table.expect("public", "public")
+}
+
+fn with_another_key(cluster: &Cluster) -> Result<()> {
+    let table = Table::create(cluster, "rekeyed", "title email")?;
+    table.index("title")?;
+    let rekey = |column| {
+        table.alter(&[&format!("DROP CONSTRAINT rekeyed_pkey, ADD PRIMARY KEY ({column})")])
+    };
+    rekey("id, email")?;
+    table.dump("older")?;
+    table.restore("older")?;
+    table.expect("title", "title")?;
+    rekey("id")?;
+    table.remap("title")?;
+    table.restore("older")?;
+    table.expect_refusal_for("its key has the column [email]")
+}
+
+fn with_columns_in_another_order(cluster: &Cluster) -> Result<()> {
+    let table = Table::create(cluster, "reordered", "title note")?;
+    table.index("title")?;
+    table.dump("dump")?;
+    run(cluster, "sed -i '/^    id integer/{h;d};/^    title text/G' dump")?;
+    table.restore("dump")?;
+    table.expect_refusal_for("another order")
 }
 
 fn after_a_retired_column(cluster: &Cluster) -> Result<()> {
@@ -153,7 +243,7 @@ fn of_a_partitioned_table(cluster: &Cluster) -> Result<()> {
         FROM pg_stats WHERE tablename = 'parted'";
     assert_eq!(sql.value(estimates)?, "-1 -1 7");
     table.dump("dump")?;
-    table.alter(&["DROP note", "RENAME public TO note"])?;
+    table.alter(&["DROP note"])?;
     // PostgreSQL refuses to drop a partition's own key.
     run(cluster, "sed -i '/DROP CONSTRAINT parted_all_pkey/d' dump")?;
     table.restore("dump")?;
@@ -163,8 +253,7 @@ fn of_a_partitioned_table(cluster: &Cluster) -> Result<()> {
 fn from_before_the_index(cluster: &Cluster) -> Result<()> {
     let table = Table::create(cluster, "unmarked", "title note")?;
     table.index("title")?;
-    table.dump("dump")?;
-    run(cluster, "sed -i '/n_distinct/d' dump")?;
+    table.dump_without_marks("dump")?;
     table.alter(&["DROP note", "ADD note text DEFAULT 'new'"])?;
     table.remap("note")?;
     for _ in 0..2 {
@@ -198,7 +287,10 @@ fn with_a_copied_mark(cluster: &Cluster) -> Result<()> {
     let table = Table::create(cluster, "copied", "note public")?;
     table.index("public")?;
     table.dump("dump")?;
-    run(cluster, "sed -i '/COLUMN public SET/{p;s/COLUMN public/COLUMN note/}' dump")?;
+    run(
+        cluster,
+        "sed -i '/COLUMN note SET/d;/COLUMN public SET/{p;s/COLUMN public/COLUMN note/}' dump",
+    )?;
     table.restore("dump")?;
     table.expect_refusal()
 }
@@ -225,74 +317,6 @@ fn the_connectors_full_dump_needs_no_body_and_shows_no_column_that_came_while_it
     dropped.expect("title", "title")?;
     unbuilt.expect("note", "public")?;
     replaced.expect_refusal()
-}
-
-#[test]
-fn a_restored_view_shows_no_column_that_its_index_never_showed() -> Result<()> {
-    let cluster = Cluster::options().nodes(1).postgres().start()?;
-    Table::create(&cluster, "base", "note public")?;
-    let view = Table { cluster: &cluster, name: "shown" };
-    for column in ["note", "public"] {
-        cluster.sql()?.run(&format!(
-            "DROP VIEW IF EXISTS shown; CREATE VIEW shown AS
-             SELECT id, lower({column}) AS note FROM base WHERE note <> ''"
-        ))?;
-        view.index("note")?;
-        view.dump(column)?;
-    }
-    view.restore("note")?;
-    assert_fails(build_after(&cluster, "shown", "", None), "22023", "[base.note]");
-    assert_eq!(cluster.http(0).get("/shown/_search?timeout=1s")?.status, 503);
-    view.restore("public")?;
-    view.expect("note", "public")
-}
-
-/// One table is locked at first, as it would be by a `VACUUM`.
-fn check_upgrade(cluster: &mut Cluster) -> Result<()> {
-    for name in ["idle", "busy"] {
-        Table::create(cluster, name, "note public")?.index("public")?;
-    }
-    cluster.sql()?.run("DROP FUNCTION IF EXISTS snapdex.scan")?;
-    dump(cluster)?;
-    cluster
-        .sql()?
-        .run("BEGIN; LOCK busy IN SHARE UPDATE EXCLUSIVE MODE; PREPARE TRANSACTION 'busy'")?;
-    cluster.signal_dev(Signal::SIGTERM)?;
-    cluster.upgrade()?;
-    await_marks(cluster, "idle")?;
-    cluster.sql()?.run("COMMIT PREPARED 'busy'")?;
-    for name in ["idle", "busy"] {
-        let table = Table { cluster, name };
-        await_marks(cluster, name)?;
-        table.expect("public", "public")?;
-        table.dump("table")?;
-        table.alter(&["DROP note", "RENAME public TO note", "ADD public text"])?;
-        table.restore("table")?;
-        table.expect("public", "public")?;
-    }
-
-    // The definitions in that release's dump have no marks.
-    if cluster.connector().is_some() {
-        restore(cluster)?;
-        return Table { cluster, name: "idle" }.expect("public", "public");
-    }
-    cluster.sql()?.run("CREATE DATABASE old")?;
-    run(cluster, r#"psql -Xq1 -v ON_ERROR_STOP=1 "$DB dbname=old" -f dump"#)?;
-    Table { cluster, name: "old.idle" }.expect("public", "public")
-}
-
-#[test]
-fn an_upgrade_marks_the_extensions_indexes() -> Result<()> {
-    let Some(mut cluster) = Cluster::released_on_postgres(Release::Format9)? else { return Ok(()) };
-    Table::create(&cluster, "base", "note")?;
-    cluster.sql()?.run("CREATE VIEW shown AS TABLE base; SELECT snapdex.create_index('shown')")?;
-    check_upgrade(&mut cluster)?;
-    await_marks(&cluster, "base")
-}
-
-#[test]
-fn an_upgrade_marks_the_connectors_indexes() -> Result<()> {
-    check_upgrade(&mut Cluster::options().nodes(1).managed().released(Release::Format9)?.start()?)
 }
 
 #[test]

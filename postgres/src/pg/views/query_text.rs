@@ -1,0 +1,102 @@
+//! A view's query as SQL, and the columns that it reads. A restore changes every OID, and keeps these.
+
+use std::ffi::CStr;
+
+use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
+use pgrx::pg_sys;
+use snapdex_relay::column_marks::MarkedColumn;
+
+use super::identity::selected_columns;
+use super::node::Node;
+use crate::pg::lock::unless_it_fails;
+use crate::pg::{Snapshot, Table, c_string, elements, string, transaction, without_keeping_locks};
+
+/// With these, a query's text means the same in every session.
+const SETTINGS: [(&CStr, &CStr); 6] = [
+    (c"search_path", c"pg_catalog, pg_temp"),
+    (c"datestyle", c"ISO"),
+    (c"intervalstyle", c"postgres"),
+    (c"extra_float_digits", c"3"),
+    (c"array_nulls", c"on"),
+    (c"standard_conforming_strings", c"on"),
+];
+
+impl Table {
+    /// It must be a view.
+    pub fn query_text(&self) -> String {
+        let query = self.view_query().expect("a view has a query").pointer::<pg_sys::Query>();
+        // SAFETY: the query is our own copy, whose first targets are the view's columns.
+        unsafe {
+            // The query has the names that those had when it was given.
+            let targets = elements::<pg_sys::TargetEntry>((*query).targetList);
+            for (target, it) in targets.into_iter().zip(self.attributes()) {
+                (*target).resname = pg_sys::pstrdup(c_string(&it.column.name).as_ptr());
+            }
+        }
+        // SAFETY: it is a query.
+        with_settings(|| unsafe { print(query) })
+    }
+
+    /// The columns that the view reads anywhere in its query, sorted by their qualified names.
+    pub fn read_columns(&self) -> Vec<MarkedColumn> {
+        let named = selected_columns(self.id(), &Snapshot::latest());
+        let variables = self.view_query().into_iter().flat_map(Node::variables);
+        let reads_whole_rows = variables.into_iter().any(|it| it.varattno == 0);
+        let columns_of = |table: &Table| {
+            let columns = table.attributes().into_iter().zip(table.marked_columns());
+            let read = columns.filter(|(it, _)| {
+                reads_whole_rows || named.contains(&(table.id(), i32::from(it.column_index) + 1))
+            });
+            let table_name = table.id().qualified_name();
+            Vec::from_iter(read.map(|(_, (name, mark))| (format!("{table_name}.{name}"), mark)))
+        };
+        let tables = self.base_tables().into_iter();
+        let mut all = Vec::from_iter(tables.filter_map(|id| Table::peek(id, columns_of)).flatten());
+        all.sort_unstable();
+        all
+    }
+}
+
+/// Whether two results of [`Table::query_text`] are one query.
+///
+/// A dump has such a text, and the view that is made of it may print otherwise, as `BETWEEN` and `IN` do.
+/// So both are read and printed again, which also covers the differences between PostgreSQL's versions.
+pub fn is_same_query(one: &str, other: &str) -> bool {
+    let settled = |text| reprint(&reprint(text)?);
+    // One that names a missing function, say, is no view's query here.
+    let compare = || with_settings(|| settled(one).is_some_and(|it| Some(it) == settled(other)));
+    one == other || unless_it_fails(|code| code != ERRCODE_QUERY_CANCELED, compare) == Some(true)
+}
+
+fn reprint(text: &str) -> Option<String> {
+    let text = c_string(text);
+    // SAFETY: the parser returns a list of raw statements, and the text outlives their analysis.
+    unsafe {
+        let [statement] = elements::<pg_sys::RawStmt>(pg_sys::pg_parse_query(text.as_ptr()))[..]
+        else {
+            return None;
+        };
+        let (no_types, no_tables) = (std::ptr::null(), std::ptr::null_mut());
+        let query =
+            pg_sys::parse_analyze_fixedparams(statement, text.as_ptr(), no_types, 0, no_tables);
+        Some(print(query))
+    }
+}
+
+/// # Safety
+/// It is a query that has been analysed.
+unsafe fn print(query: *mut pg_sys::Query) -> String {
+    // SAFETY: the caller guarantees this, and the result is a string.
+    unsafe { string(pg_sys::pg_get_querydef(query, false)) }.unwrap_or_default()
+}
+
+/// Printing and parsing lock the query's tables, which only `work` needs.
+fn with_settings<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: after an error, the abort ends the level.
+    let level = unsafe { pg_sys::NewGUCNestLevel() };
+    SETTINGS.iter().for_each(|(name, value)| transaction::set_for_level(name, value));
+    let outcome = without_keeping_locks(work);
+    // SAFETY: it is the level that was begun above.
+    unsafe { pg_sys::AtEOXact_GUC(false, level) };
+    outcome
+}

@@ -1,0 +1,137 @@
+//! A view that is made anew takes an index over only with the same query, of the same columns.
+
+use super::*;
+
+fn with_base() -> Result<Cluster> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    cluster.sql()?.run("DROP FUNCTION snapdex.scan")?;
+    Table::create(&cluster, "base", "note public state spare")?;
+    Ok(cluster)
+}
+
+/// Makes the view `shown` anew, and indexes its column `note`.
+fn index_view<'a>(cluster: &'a Cluster, query: &str) -> Result<Table<'a>> {
+    cluster.sql()?.run(&format!("DROP VIEW IF EXISTS shown; CREATE VIEW shown AS {query}"))?;
+    let view = Table { cluster, name: "shown" };
+    view.index("note")?;
+    Ok(view)
+}
+
+/// Dumps the view with its table.
+fn dump_both(cluster: &Cluster, file: &str) -> Result<()> {
+    run(cluster, &format!(r#"pg_dump --clean -t base -t shown "$DB" -f {file}"#))
+}
+
+#[test]
+fn another_query_shows_nothing() -> Result<()> {
+    let cluster = with_base()?;
+    let query = "SELECT id, lower(public) AS note FROM base WHERE note <> ''";
+    let others = [
+        query.replace("public", "note"),
+        query.replace("<>", "="),
+        query.replace("WHERE note <> ''", ""),
+    ];
+    for (file, other) in others.iter().enumerate() {
+        index_view(&cluster, other)?.dump(&format!("{file}.sql"))?;
+    }
+    let view = index_view(&cluster, query)?;
+    view.dump("fresh")?;
+    for file in 0..others.len() {
+        view.restore(&format!("{file}.sql"))?;
+        view.expect_refusal_for("another query")?;
+    }
+    view.restore("fresh")?;
+    view.expect("note", "public")?;
+
+    // A migration may go on in the session that has run its dumped baseline.
+    cluster.sql()?.run(&format!(
+        "SET check_function_bodies = false; SET row_security = off; DROP VIEW shown; CREATE VIEW shown AS {}",
+        others[2]
+    ))?;
+    view.expect_refusal_for("another query")
+}
+
+#[test]
+fn the_same_query_of_other_columns_shows_nothing() -> Result<()> {
+    let cluster = with_base()?;
+    let base = Table { cluster: &cluster, name: "base" };
+    let query = "SELECT id, note FROM base WHERE state <> ''";
+    index_view(&cluster, query)?;
+    dump_both(&cluster, "older")?;
+    base.swap("state", "spare")?;
+    let view = index_view(&cluster, query)?;
+    view.restore("older")?;
+    view.expect_refusal_for("[public.base.state]")?;
+
+    index_view(&cluster, "SELECT id, to_jsonb(base)::text AS note FROM base")?;
+    dump_both(&cluster, "wider")?;
+    base.alter(&["DROP spare"])?;
+    view.restore("wider")?;
+    view.expect_refusal_for("also reads [public.base.spare]")
+}
+
+#[test]
+fn a_fresh_dump_needs_no_body() -> Result<()> {
+    let cluster = with_base()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN upper($1); ALTER TABLE base ALTER state TYPE varchar(9)",
+    )?;
+    // PostgreSQL prints both conditions otherwise once it has read them from a dump.
+    let view = index_view(
+        &cluster,
+        "SELECT id, shout(public) AS note FROM base WHERE id BETWEEN 0 AND 9 AND state IN ('state', 'other')",
+    )?;
+    view.dump("first")?;
+    for file in ["first", "first"] {
+        view.restore(file)?;
+        view.expect("note", "PUBLIC")?;
+    }
+    for migration in [
+        "ALTER FUNCTION shout RENAME TO yell",
+        "ALTER TABLE base RENAME state TO status",
+        "ALTER VIEW shown RENAME id TO number",
+    ] {
+        sql.run(migration)?;
+        dump_both(&cluster, "fresh")?;
+        view.restore("fresh")?;
+        view.expect("note", "PUBLIC")?;
+    }
+    sql.run("ALTER FUNCTION yell RENAME TO shout")?;
+    sql.run("CREATE DATABASE whole")?;
+    run(&cluster, r#"pg_dump "$DB" | psql -Xq -v ON_ERROR_STOP=1 "$DB dbname=whole""#)?;
+    Table { cluster: &cluster, name: "whole.shown" }.expect("note", "PUBLIC")
+}
+
+#[test]
+fn a_renaming_after_the_takeover_is_followed() -> Result<()> {
+    let cluster = with_base()?;
+    let view = index_view(&cluster, "SELECT id, public AS note, note AS other FROM base")?;
+    view.dump("dump")?;
+    let swap =
+        "RESET ALL; ALTER VIEW shown RENAME note TO title; ALTER VIEW shown RENAME other TO note";
+    run(&cluster, &format!(r#"psql -Xq1 -v ON_ERROR_STOP=1 "$DB" -f dump -c '{swap}'"#))?;
+    view.expect("title", "public")
+}
+
+#[test]
+fn a_definition_from_another_dump_than_its_view_is_compared_too() -> Result<()> {
+    let cluster = with_base()?;
+    let query = "SELECT id, note FROM base";
+    for (database, query) in [("older", query), ("same", &format!("{query} WHERE state <> ''"))] {
+        index_view(&cluster, query)?;
+        cluster.sql()?.run(&format!("CREATE DATABASE {database}"))?;
+        run(
+            &cluster,
+            &format!(r#"pg_dump --schema-only "$DB" | psql -Xq "$DB dbname={database}""#),
+        )?;
+    }
+    run(
+        &cluster,
+        r#"for it in older same; do pg_dump --data-only "$DB" | psql -Xq "$DB dbname=$it"; done"#,
+    )?;
+    Table { cluster: &cluster, name: "same.shown" }.expect("note", "note")?;
+    let rebuilt = connect(&cluster, "older")?.run("SELECT snapdex.rebuild_index('shown')");
+    assert_fails(rebuilt, "22023", "another query");
+    Ok(())
+}
