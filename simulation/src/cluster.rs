@@ -16,7 +16,7 @@ const STORES: u8 = 3;
 const FOLDER_REFUSED: &str = "cannot use the folder";
 const FAILED_SYNC: &str = "(os error 5)";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Store,
     Node,

@@ -60,6 +60,13 @@ fn commits_resume_while_a_link_is_broken_or_a_member_is_slow() {
 }
 
 #[test]
+fn bulk_writes_over_narrow_links_fail_nothing_depose_nobody_and_are_sent_once() {
+    let SimulationOutput { has_passed, event_log, summary } =
+        sweep(&["0..8", "--faults", "narrow-links"]);
+    assert!(has_passed && summary.contains("over narrow links"), "{event_log}{summary}");
+}
+
+#[test]
 fn commits_resume_when_two_of_three_members_fail() {
     let faults = "restart-while-down,two-lost-disks";
     let SimulationOutput { has_passed, event_log, summary } = sweep(&["0..16", "--faults", faults]);

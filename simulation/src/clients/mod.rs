@@ -4,6 +4,7 @@
 //! operation and its connection are dropped at whatever point they have reached. That simulates a client
 //! crash.
 
+mod documents;
 mod operator;
 mod readers;
 mod requests;
@@ -19,6 +20,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+pub use self::documents::DOCUMENT_BYTES;
 use self::readers::PinnedSnapshot;
 use self::requests::{AllowedError, ClientResult, Session};
 use crate::cluster::{Role, Server};

@@ -170,7 +170,7 @@ impl SharedClientState {
         .await;
     }
 
-    async fn create(&self, statement: &str) {
+    pub(super) async fn create(&self, statement: &str) {
         self.insist(async |session| match self.sql(session, statement).await {
             Ok(_) | Err(AllowedError::Exists) => Ok(()),
             Err(refusal) => Err(refusal),

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod disks;
+mod narrow_links;
 mod network_faults;
 mod persistent;
 mod restores;
@@ -47,6 +48,8 @@ pub enum Fault {
     PartialCut,
     /// All that one machine sends is late.
     SlowLink,
+    /// Ports have little bandwidth, and large rows are written.
+    NarrowLinks,
     BadNetwork,
     SlowDisk,
     NearlyFullDisk,
@@ -146,6 +149,7 @@ impl FaultInjector {
             }
             Fault::PartialCut => self.cut(self.links_to_other_role(victim)).await,
             Fault::SlowLink => self.slow_link(victim).await,
+            Fault::NarrowLinks => self.narrow_link(victim).await,
             Fault::BadNetwork => network_faults::spoil_network().await,
             Fault::SlowDisk => self.slow_disk(victim).await,
             Fault::NearlyFullDisk => self.sicken_disk(victim, DiskHealth::NearlyFull).await,

@@ -32,6 +32,7 @@ impl Fault {
             self,
             Fault::PartialCut
                 | Fault::SlowLink
+                | Fault::NarrowLinks
                 | Fault::SlowDisk
                 | Fault::RestartWhileDown
                 | Fault::TwoLostDisks
@@ -49,6 +50,7 @@ impl FaultInjector {
         match fault {
             Fault::PartialCut => self.endure_partial_cut(victim, &name).await,
             Fault::SlowLink | Fault::SlowDisk => self.endure_slowness(fault, victim, &name).await,
+            Fault::NarrowLinks => self.endure_narrow_links().await,
             Fault::RestartWhileDown => self.endure_restarts(victim).await,
             Fault::TwoLostDisks => self.endure_two_lost_disks().await,
             _ => unreachable!("{fault:?} cannot last"),
@@ -184,17 +186,21 @@ impl FaultInjector {
     }
 
     /// The leader of the database and of each shard, with its term.
-    async fn leaders(&self, victim: &str) -> Vec<String> {
+    pub(super) async fn leaders(&self, victim: &str) -> Vec<String> {
         let status = self.status_without(victim).await;
-        let stores = each(&status["stores"]).map(|store| (&store["name"], &store["group"]));
-        let replicas = each(&status["indexes"][0]["shards"])
+        let stores = each(&status["stores"]).map(|store| (&store["name"], store));
+        let replicas = each(&status["indexes"])
+            .flat_map(|index| each(&index["shards"]))
             .flat_map(|shard| each(&shard["replicas"]))
-            .map(|replica| (&replica["node"], &replica["report"]["group"]));
-        let leaders = stores.chain(replicas).filter(|(_, group)| group["leading"] == true);
-        leaders.map(|(name, group)| format!("{name} in term {}", group["term"])).collect()
+            .map(|replica| (&replica["node"], &replica["report"]));
+        let leaders = stores.chain(replicas).filter(|(_, it)| it["group"]["leading"] == true);
+        let describe = |(name, it): (_, &Value)| {
+            format!("{name} of {} in term {}", it["shard"], it["group"]["term"])
+        };
+        leaders.map(describe).collect()
     }
 
-    async fn expect_same_leaders(&self, victim: &str, before: Vec<String>) {
+    pub(super) async fn expect_same_leaders(&self, victim: &str, before: Vec<String>) {
         let after = self.leaders(victim).await;
         if after != before {
             fail(format!("progress: leadership flaps, from {before:?} to {after:?}"));

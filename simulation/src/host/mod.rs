@@ -8,6 +8,7 @@
 //! ```text
 //!   store, node, Tokio, raft-engine, std ──► libc_overrides ──► threads    scheduling and the clock
 //!                                                               network    TCP between machines
+//!                                                               ports      their bandwidth
 //!                                                               epoll      epoll and eventfd
 //!                                                               disks      what has been synced
 //! ```
@@ -22,6 +23,7 @@ mod ids;
 mod libc_overrides;
 mod memory;
 mod network;
+mod ports;
 mod run_permit;
 mod threads;
 
@@ -69,6 +71,8 @@ pub struct Machine {
     pub sync_micros: Range<u64>,
     /// Added to all that it sends.
     pub send_delay: Duration,
+    /// The bandwidth of all that it sends, in Mbit/s, if that is limited.
+    pub port_megabits: Option<u64>,
     /// What its calendar is wrong by.
     pub skew_seconds: i64,
 }
@@ -175,6 +179,7 @@ impl Default for Machine {
             disk: DiskHealth::Sound,
             sync_micros: 100..2000,
             send_delay: Duration::ZERO,
+            port_megabits: None,
             skew_seconds: 0,
         }
     }

@@ -16,6 +16,7 @@ use rand::RngExt;
 use super::SimulatedOs;
 use super::epoll::PollSource;
 use super::ids::{MachineId, ProcessId, SocketId};
+use super::ports::UnsentSegments;
 use super::threads::TimerEvent;
 
 const RESEND_MICROS: Range<u64> = 200_000..400_000;
@@ -38,6 +39,9 @@ pub struct Network {
     conditions: NetworkConditions,
     sockets: Vec<Socket>,
     listeners: BTreeMap<SocketAddrV4, SocketId>,
+    /// The ports that are sending, each with the sockets that take turns at it.
+    pub(super) busy_ports: BTreeMap<MachineId, VecDeque<SocketId>>,
+    bytes_sent: BTreeMap<(MachineId, MachineId), u64>,
 }
 
 pub struct Socket {
@@ -46,6 +50,7 @@ pub struct Socket {
 
     /// How many copies of its descriptor are open, beside the first.
     pub copies: u32,
+    pub unsent: UnsentSegments,
     process: ProcessId,
     state: SocketState,
     peer: Option<SocketId>,
@@ -64,12 +69,18 @@ enum SocketState {
     Closed,
 }
 
-enum TcpSegment {
+pub(super) enum TcpSegment {
     Connect,
     Accept,
     Data(Vec<u8>),
     Finish,
     Reset,
+}
+
+impl TcpSegment {
+    pub(super) fn size_bytes(&self) -> usize {
+        if let TcpSegment::Data(bytes) = self { bytes.len() } else { 0 }
+    }
 }
 
 impl Default for NetworkConditions {
@@ -96,12 +107,13 @@ impl Network {
     /// As epoll's flags.
     pub fn readiness(&self, id: SocketId) -> i32 {
         let socket = &self.sockets[id.0];
+        let writable = if socket.unsent.room_bytes() > 0 { EPOLLOUT } else { 0 };
         match &socket.state {
             SocketState::Listening(backlog) if !backlog.is_empty() => EPOLLIN,
             SocketState::New | SocketState::Listening(_) | SocketState::Closed => 0,
-            SocketState::Open if socket.received.is_empty() => EPOLLOUT,
-            SocketState::Open => EPOLLIN | EPOLLOUT,
-            SocketState::Finished => EPOLLIN | EPOLLOUT | EPOLLRDHUP,
+            SocketState::Open if socket.received.is_empty() => writable,
+            SocketState::Open => EPOLLIN | writable,
+            SocketState::Finished => EPOLLIN | writable | EPOLLRDHUP,
             SocketState::Failed(_) => EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP | EPOLLERR,
         }
     }
@@ -112,10 +124,11 @@ impl Network {
     }
 
     fn add(&mut self, process: ProcessId, local: SocketAddrV4) -> SocketId {
-        let (copies, peer, received, sent) = Default::default();
+        let (copies, unsent, peer, received, sent) = Default::default();
         let remote = local;
         let state = SocketState::New;
-        self.sockets.push(Socket { local, remote, copies, process, state, peer, received, sent });
+        let socket = Socket { local, remote, copies, unsent, process, state, peer, received, sent };
+        self.sockets.push(socket);
         SocketId(self.sockets.len() - 1)
     }
 }
@@ -123,6 +136,11 @@ impl Network {
 impl Socket {
     pub fn error(&self) -> Option<i32> {
         if let SocketState::Failed(error) = self.state { Some(error) } else { None }
+    }
+
+    fn drop_segments(&mut self) {
+        self.unsent.clear();
+        self.sent.clear();
     }
 
     pub fn accept(&mut self) -> Result<SocketId, i32> {
@@ -148,6 +166,11 @@ impl SimulatedOs {
         &mut self.network.conditions
     }
 
+    /// How much the first machine has sent to the second.
+    pub fn bytes_sent(&self, link: (MachineId, MachineId)) -> u64 {
+        self.network.bytes_sent.get(&link).copied().unwrap_or(0)
+    }
+
     pub(super) fn open_socket(&mut self) -> SocketId {
         let port = FIRST_FREE_PORT + self.network.sockets.len() % FIRST_FREE_PORT;
         self.network.add(self.current_process(), self.current_machine().address(port as u16))
@@ -158,8 +181,15 @@ impl SimulatedOs {
         self.post(id, TcpSegment::Connect);
     }
 
-    pub(super) fn send(&mut self, id: SocketId, bytes: Vec<u8>) -> Result<usize, i32> {
+    pub(super) fn send(&mut self, id: SocketId, mut bytes: Vec<u8>) -> Result<usize, i32> {
         self.network.socket(id).error().map_or(Ok(()), Err)?;
+        let socket = self.network.socket(id);
+        let link = (MachineId::at(socket.local), MachineId::at(socket.remote));
+        match socket.unsent.room_bytes() {
+            0 => return Err(EAGAIN),
+            room_bytes => bytes.truncate(room_bytes),
+        }
+        *self.network.bytes_sent.entry(link).or_default() += bytes.len() as u64;
         bytes.iter().for_each(|&byte| self.imprint(byte.into()));
         let count = bytes.len();
         self.post(id, TcpSegment::Data(bytes));
@@ -178,7 +208,7 @@ impl SimulatedOs {
         let socket = self.network.socket(id);
         socket.received = VecDeque::new();
         match std::mem::replace(&mut socket.state, SocketState::Closed) {
-            SocketState::New => socket.sent.clear(),
+            SocketState::New => socket.drop_segments(),
             SocketState::Listening(backlog) => {
                 self.network.listeners.retain(|_, listener| *listener != id);
                 backlog.into_iter().for_each(|unaccepted| self.close_socket(unaccepted));
@@ -197,13 +227,24 @@ impl SimulatedOs {
 
     pub(super) fn drop_segments_from(&mut self, machine: MachineId) {
         let sockets = self.network.sockets.iter_mut();
-        sockets.filter(|it| MachineId::at(it.local) == machine).for_each(|it| it.sent.clear());
+        sockets.filter(|it| MachineId::at(it.local) == machine).for_each(Socket::drop_segments);
     }
 
     fn post(&mut self, from: SocketId, segment: TcpSegment) {
+        let socket = self.network.socket(from);
+        let sender = MachineId::at(socket.local);
+        if socket.unsent.is_empty() && self.machine(sender).port_megabits.is_none() {
+            self.launch_segment(from, segment, Duration::ZERO);
+        } else {
+            self.queue_at_port(sender, from, segment);
+        }
+    }
+
+    /// Puts a segment on its way, which it begins after `wait`.
+    pub(super) fn launch_segment(&mut self, from: SocketId, segment: TcpSegment, wait: Duration) {
         let sender = MachineId::at(self.network.socket(from).local);
         let delay = self.draw_delay(self.network.conditions.delay_micros.clone());
-        let due = self.now + delay + self.machine(sender).send_delay;
+        let due = self.now + wait + delay + self.machine(sender).send_delay;
         let sent = &mut self.network.socket(from).sent;
         sent.push_back((due, segment));
         if sent.len() == 1 {
@@ -278,6 +319,7 @@ impl SimulatedOs {
 
     fn fail(&mut self, id: SocketId, error: i32) {
         let socket = self.network.socket(id);
+        socket.unsent.clear();
         socket.sent.retain(|(_, segment)| matches!(segment, TcpSegment::Reset));
         if !matches!(socket.state, SocketState::Closed) {
             socket.state = SocketState::Failed(error);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::ids::{PollerId, ProcessId, SocketId, ThreadId};
+use super::ids::{MachineId, PollerId, ProcessId, SocketId, ThreadId};
 use super::run_permit::ThreadRunPermit;
 use super::{CURRENT, ProcessState, SimulatedOs, exit, with};
 
@@ -34,6 +34,7 @@ pub enum WaitCondition {
 pub enum TimerEvent {
     Timeout(ThreadId),
     Arrival(SocketId),
+    PortFree(MachineId),
 }
 
 pub struct ThreadScheduler {
@@ -205,6 +206,7 @@ impl SimulatedOs {
             match alarm {
                 TimerEvent::Timeout(thread) => self.threads.end_wait(thread, false),
                 TimerEvent::Arrival(from) => self.carry(from),
+                TimerEvent::PortFree(machine) => self.send_from_port(machine),
             }
         }
         if self.threads.ready.is_empty() {

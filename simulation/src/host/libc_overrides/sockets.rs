@@ -119,9 +119,14 @@ take_over! {
     }
 
     fn setsockopt(
-        number: c_int, _level: c_int, _option: c_int, _value: *const c_void, _size: socklen_t
+        number: c_int, level: c_int, option: c_int, value: *const c_void, _size: socklen_t
     ) -> c_int {
-        socket_id(number).map(|_| 0)
+        let id = socket_id(number)?;
+        if (level, option) == (libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT) {
+            let bytes = *value.cast::<c_uint>() as usize;
+            with(|host| host.network.socket(id).unsent.low_water_bytes = Some(bytes));
+        }
+        Some(0)
     }
 
     fn read(number: c_int, buffer: *mut u8, count: usize) -> isize {
