@@ -1,11 +1,15 @@
-# A database that is 200 ms from the nodes never gets its epoch back after a restart
+# A distant database never got its epoch back after a restart
 
-Harm: hang
-State: open
+Harm: hang or outage
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: commits and searches work again within a minute. Got: "the search cluster does not reach this database at 127.0.0.1:9650 ... It may be a copy", for as long as the round trip lasts.
+**How it showed.** With a round trip of 220 ms to the nodes, all worked until PostgreSQL restarted. Then every indexed write failed with "the search cluster does not reach this database".
 
-**Cause,** as read from the code or the manual. `testimony_at` gives a new connection, its handshake and the call one second together.
+**Cause.** The map's leader calls a claimant back over a new connection. That takes five round trips, which had one second together. So had a standby's calls to its primary.
 
-**Test.** [`a_distant_database_never_gets_its_epoch_back_after_a_restart`](../../tests/known-issues/nodes/a_distant_database_never_gets_its_epoch_back_after_a_restart.py) has the steps, and is expected to fail.
+**Fix.** Each round trip has a second. A node that asks another to make such a call waits 3 s for it.
+
+**Test.** `a_call_by_address_has_its_limit_for_each_round_trip`.
+
+**Cost.** A server that answers each step only just in time holds its caller for 4 s. One that is silent still does for a second.

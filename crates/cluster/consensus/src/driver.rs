@@ -23,10 +23,9 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 use snapdex_protocol::failure_detector::HealthObservation;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
-use snapdex_protocol::{MemberId, Membership, Message, Network};
+use snapdex_protocol::{MemberId, Membership, Network};
 use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
 use snapdex_runtime::memory::{Charge, MemoryShare};
 use tokio::runtime::Handle;
@@ -41,6 +40,7 @@ use crate::member::{
     Attestation, CheckpointOrigin, CheckpointRequest, InstallWaiter, LogId, Member,
     MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
 };
+use crate::message_batch::{self, MessageBatch};
 use crate::types::{Challenge, Completeness, Entry, GroupId, Progress, Status, WorkAtRisk};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
@@ -54,23 +54,11 @@ const PAUSE: Duration = Duration::from_micros(250);
 /// At this rate of proposals, another batch is likely to be sent within `MAX_HOLD`.
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
 const MAX_HOLD: Duration = Duration::from_millis(5);
-const BATCH_BYTES: usize = 1 << 20;
 /// Callers that wait get this much in each tick even if there is no memory, since the entries that
 /// have taken it may be for a caller that is stuck.
 const OVERDRAFT_BYTES_PER_TICK: usize = 256 << 10;
 const CACHE_FLUSH_TICKS: u64 = snapdex_runtime::memory::FLUSH_INTERVAL.as_millis() as u64 / TICK_MS;
 const WARNING_TICKS: u64 = 10_000 / TICK_MS;
-
-/// Messages of any groups, from one process to another.
-#[derive(Serialize, Deserialize)]
-pub struct MessageBatch {
-    from: MemberId,
-    envelopes: Vec<(GroupId, MessageEnvelope)>,
-}
-
-impl Message for MessageBatch {
-    const METHOD: u16 = 100;
-}
 
 /// Identifies one joining of a group, so that input for it never reaches a later joining.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,7 +71,7 @@ pub enum DriverInput {
     Join(Box<RunningMember>),
     Remove(GroupId),
     Call(GroupJoinId, RaftGroupCommand),
-    Messages(MessageBatch, usize),
+    Messages(MessageBatch),
     Export(GroupId, CheckpointExportRequest),
     Synced(Vec<Option<GroupJoinId>>),
     Observed(HealthObservation),
@@ -120,9 +108,10 @@ pub enum RaftGroupCommand {
 #[derive(Clone)]
 pub struct DriverInbox {
     inputs: Arc<LendingQueue<DriverInput, Box<TurnState>>>,
-    queued_bytes: Arc<AtomicUsize>,
-    /// Peers' messages are dropped while this many bytes of them are queued. Callers limit their
-    /// own requests.
+    /// The size of the peers' messages that are queued: of those with entries, and of the others.
+    queued_bytes: Arc<[AtomicUsize; 2]>,
+    /// Messages of either kind are dropped while this many bytes of that kind are queued. Callers limit
+    /// their own requests.
     max_bytes: usize,
 }
 
@@ -169,11 +158,15 @@ impl DriverInbox {
         is_ready.await.is_ok()
     }
 
-    pub fn take_batch(&self, batch: MessageBatch) {
-        if self.queued_bytes.load(Relaxed) < self.max_bytes {
-            let bytes = batch.envelopes.iter().map(|(_, envelope)| envelope.size_bytes()).sum();
-            self.queued_bytes.fetch_add(bytes, Relaxed);
-            self.queue(DriverInput::Messages(batch, bytes), bytes);
+    pub fn take_batch(&self, mut batch: MessageBatch) {
+        let has_room = self.queued_bytes.each_ref().map(|it| it.load(Relaxed) < self.max_bytes);
+        batch.envelopes.retain(|(_, envelope)| has_room[usize::from(envelope.entry_bytes() == 0)]);
+        let sizes = batch.sizes_by_kind();
+        for (queued, bytes) in self.queued_bytes.iter().zip(sizes) {
+            queued.fetch_add(bytes, Relaxed);
+        }
+        if !batch.envelopes.is_empty() {
+            self.queue(DriverInput::Messages(batch), sizes.iter().sum());
             self.run_turn();
         }
     }
@@ -386,7 +379,7 @@ pub fn run(context: RaftDriverResources) {
         let TurnState { driver, context } = &mut *state;
         let stops = inputs.iter().any(|input| matches!(input, DriverInput::Stop));
         let weight = |input: &DriverInput| match input {
-            DriverInput::Messages(batch, _) => batch.envelopes.len(),
+            DriverInput::Messages(batch) => batch.envelopes.len(),
             _ => 1,
         };
         let is_busy = inputs.iter().map(weight).sum::<usize>() >= BUSY_TURN_INPUTS;
@@ -427,8 +420,12 @@ impl RaftDriver {
                 self.changes.push((group, LogChange::Remove, None));
             }
             DriverInput::Call(join_id, call) => self.call(join_id, call, context),
-            DriverInput::Messages(MessageBatch { from, envelopes }, bytes) => {
-                context.inbox.queued_bytes.fetch_sub(bytes, Relaxed);
+            DriverInput::Messages(batch) => {
+                for (queued, bytes) in context.inbox.queued_bytes.iter().zip(batch.sizes_by_kind())
+                {
+                    queued.fetch_sub(bytes, Relaxed);
+                }
+                let MessageBatch { from, envelopes } = batch;
                 for (group, envelope) in envelopes {
                     if let Some(running) = self.touch(group) {
                         running.receive(from, envelope);
@@ -631,16 +628,8 @@ impl RaftDriver {
         };
         for (to, PeerSendQueue { envelopes, .. }) in self.outgoing.extract_if(|_, it| !may_wait(it))
         {
-            let Some(peer) = context.network.peer(to) else { continue };
-            let mut envelopes = envelopes.into_iter().peekable();
-            while envelopes.peek().is_some() {
-                let mut batch = MessageBatch { from: context.me, envelopes: Vec::new() };
-                let mut bytes = 0;
-                while let Some(next) = envelopes.next_if(|_| bytes < BATCH_BYTES) {
-                    bytes += next.1.size_bytes();
-                    batch.envelopes.push(next);
-                }
-                peer.send(&batch);
+            if let Some(peer) = context.network.peer(to) {
+                message_batch::send(&peer, context.me, envelopes);
             }
         }
         self.held_until = self.outgoing.values().map(|held| held.since + MAX_HOLD).min();

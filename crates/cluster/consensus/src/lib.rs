@@ -30,6 +30,7 @@ mod group;
 mod lending_queue;
 mod log_store;
 mod member;
+mod message_batch;
 mod types;
 
 pub use checkpoint_transfer::{CheckpointExportRequest, FetchedCheckpoint};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::status::RejoinObstacle;
-use snapdex_protocol::{MemberId, Membership};
+use snapdex_protocol::{Flow, MemberId, Membership};
 
 /// Names a Raft group, the same on all its members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,6 +17,11 @@ impl GroupId {
     /// Groups from this one up are *urgent*: their state is small, and other groups depend on them.
     /// Their checkpoints are copied at once, however many other copies are waiting or throttled.
     pub const FIRST_URGENT: GroupId = GroupId(1 << 63);
+
+    /// The flow in which its leader sends entries.
+    pub fn flow(self) -> Flow {
+        Flow(self.0)
+    }
 
     pub(crate) fn is_urgent(self) -> bool {
         self >= GroupId::FIRST_URGENT

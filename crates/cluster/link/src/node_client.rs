@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a node may be silent before another is asked as well.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
+pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 const FORWARD_AFTER: Duration = Duration::from_millis(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,9 +39,18 @@ pub struct NodeClient {
 }
 
 /// Sends requests to the leader of a Raft group, whose members may change. It caches the leader.
-pub struct LeaderClient {
+struct LeaderClient {
     subject: ReplicaGroup,
     guess: Mutex<Option<MemberId>>,
+}
+
+/// What a caller knows of a group's leader.
+#[derive(Clone, Copy)]
+pub enum LeaderClue {
+    /// This member, if any, is to be asked first.
+    Guess(Option<MemberId>),
+    /// This member is late with another request, so only the others are to be asked.
+    Late(MemberId),
 }
 
 /// Why the node that coordinates a search may never answer it.
@@ -71,6 +80,40 @@ impl NodeClient {
                 return layout.clone();
             }
             let _ = map.changed().await;
+        }
+    }
+
+    /// Repeats `request` until a leader of `group` answers it, however long that takes. Returns that
+    /// member and its answer.
+    pub async fn find_leader<R, T>(
+        &self,
+        group: ReplicaGroup,
+        clue: LeaderClue,
+        request: &R,
+    ) -> (MemberId, T)
+    where
+        R: Request<Reply = Result<T, NotLeader>>,
+    {
+        let mut maps = self.map.subscribe();
+        loop {
+            let members = maps.borrow().member_nodes(group);
+            let lookup =
+                |guess| LeaderLookup { members: &members, guess, hedge_after: SILENCE_TIMEOUT };
+            let asking = members.first().map(async |&first| match clue {
+                LeaderClue::Guess(guess) => {
+                    let guess = guess.filter(|guess| members.contains(guess)).unwrap_or(first);
+                    lookup(guess).call(&self.network, request, |reply| reply).await
+                }
+                LeaderClue::Late(late) => {
+                    lookup(late).call_others(&self.network, request, |reply| reply).await
+                }
+            });
+            let moved =
+                async { maps.wait_for(|map| map.member_nodes(group) != members).await.is_ok() };
+            tokio::select! {
+                Some(found) = OptionFuture::from(asking) => return found,
+                _ = moved => {}
+            }
         }
     }
 
@@ -187,34 +230,19 @@ impl NodeClient {
 }
 
 impl LeaderClient {
-    pub fn of(subject: ReplicaGroup) -> Self {
+    fn of(subject: ReplicaGroup) -> Self {
         LeaderClient { subject, guess: Mutex::default() }
     }
 
     /// Repeats `request` until a leader answers it, however long that takes.
-    pub async fn call<R, T>(&self, nodes: &NodeClient, request: &R) -> T
+    async fn call<R, T>(&self, nodes: &NodeClient, request: &R) -> T
     where
         R: Request<Reply = Result<T, NotLeader>>,
     {
-        let mut maps = nodes.map.subscribe();
-        let subject = self.subject;
-        loop {
-            let members = maps.borrow().member_nodes(subject);
-            let guess = self.guess.lock().filter(|guess| members.contains(guess));
-            let canvass = guess.or(members.first().copied()).map(async |guess| {
-                let canvass =
-                    LeaderLookup { members: &members, guess, hedge_after: SILENCE_TIMEOUT };
-                canvass.call(&nodes.network, request, |reply| reply).await
-            });
-            let moved =
-                async { maps.wait_for(|map| map.member_nodes(subject) != members).await.is_ok() };
-            tokio::select! {
-                Some((leader, reply)) = OptionFuture::from(canvass) => {
-                    *self.guess.lock() = Some(leader);
-                    return reply;
-                }
-                _ = moved => {}
-            }
-        }
+        let guess = *self.guess.lock();
+        let (leader, reply) =
+            nodes.find_leader(self.subject, LeaderClue::Guess(guess), request).await;
+        *self.guess.lock() = Some(leader);
+        reply
     }
 }

@@ -15,7 +15,8 @@ use snapdex_protocol::record::{Adopt, AskTerms, ChangeEnrolment, ClaimEpoch, Rai
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
     AppendBatch, AppendReply, AwaitIndexing, ChangeMap, CommitNotice, GetNodeReport,
-    IndexingProgress, LONG_POLL, MapOffer, NotLeader, Ping, SearchAtSnapshot, WatchMap,
+    IndexingProgress, IsReplicating, LONG_POLL, MapOffer, NotLeader, Ping, SearchAtSnapshot,
+    WatchMap,
 };
 use snapdex_protocol::{Router, Shutdown};
 use snapdex_query::{Body, HitPage};
@@ -32,7 +33,7 @@ use crate::memory::MemoryShares;
 use crate::metrics::Metrics;
 use crate::scoped_keys::KeyRing;
 use crate::search::{Coordinator, Deadline, SearchedIndex, now_micros, out_of_memory};
-use crate::shards::LocalReplicas;
+use crate::shards::{LocalReplicas, group_id};
 
 /// How long to wait for a replica to open or to reach a position, before reporting its current
 /// state.
@@ -100,6 +101,9 @@ impl Node {
             })
             .request_with(self, async |node, request| node.searches.list(request).await)
             .request(async |Ping| ())
+            .request_with(&self.discovery.network, async |network, IsReplicating(shard)| {
+                network.is_sending(group_id(shard).flow())
+            })
             .request_with(self, Node::queue_search)
             .cancellable::<SearchAtSnapshot>()
             .with_reply_memory(self.coordinator.request_memory.clone())

@@ -9,8 +9,8 @@
 //! - Time is counted in rounds, and missed rounds are not made up. A process that was itself paused
 //!   does not blame its peers.
 //! - A latency is the lower quartile of the last few seconds, so a burst of work does not move it.
-//! - A probe can queue behind a leader's own traffic, which is on only one of a link's two
-//!   connections. So the link's latency is the lower of the figures that its two ends have measured.
+//! - A process with a backlog of data fills the queues of its own port, as any other leader would. So
+//!   neither end of its links takes samples meanwhile. A link's latency is the lower of their figures.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -61,6 +61,7 @@ struct HealthProbe {
 #[derive(Serialize, Deserialize)]
 struct ProbeReply {
     leads_database: bool,
+    has_backlog: bool,
 }
 
 /// Asks a process what its failure detector has seen.
@@ -118,6 +119,8 @@ struct SharedDetectorState {
 #[derive(Default)]
 struct DetectorState {
     round: u64,
+    /// Whether data was waiting to leave this process when the round began.
+    has_backlog: bool,
     links: BTreeMap<MemberId, PeerConnectionHealth>,
     writes: LatencyWindow,
     fitness: LeaderFitness,
@@ -157,8 +160,10 @@ impl FailureDetector {
     ) -> Router {
         let detector = self.clone();
         let answer = move |probe| {
-            detector.0.state.lock().note_probe(&probe);
-            std::future::ready(ProbeReply { leads_database: leads_database() })
+            let leads_database = leads_database();
+            let mut state = detector.0.state.lock();
+            state.note_probe(&probe);
+            std::future::ready(ProbeReply { leads_database, has_backlog: state.has_backlog })
         };
         router
             .request::<HealthProbe, _>(answer)
@@ -178,6 +183,8 @@ impl FailureDetector {
                 discovery.cluster().members().map(|member| member.id()).collect::<Vec<_>>();
             let others = others.into_iter().filter(|id| id != me);
             let others = others.map(|id| (id, stores.contains(&id) != is_store)).collect();
+            let has_backlog = discovery.network.has_backlog();
+            state.lock().has_backlog = has_backlog;
             for (peer, round_trip) in
                 state.lock().start_round(&others, |id| discovery.network.is_down(id))
             {
@@ -196,12 +203,17 @@ impl FailureDetector {
         let start = Instant::now();
         let reply = timeout(PROBE_TIMEOUT, self.0.discovery.network.call(peer, &probe)).await;
         let mut state = self.0.state.lock();
+        let has_backlog = state.has_backlog;
         let Some(link) = state.links.get_mut(&peer) else { return };
         match reply {
             Ok(Ok(reply)) => {
                 link.unanswered_since = None;
                 link.refusals = 0;
-                link.round_trips.push(start.elapsed());
+                if !(has_backlog || reply.has_backlog)
+                    || link.round_trips.lower_quartile().is_none()
+                {
+                    link.round_trips.push(start.elapsed());
+                }
                 link.leads_database = reply.leads_database;
             }
             Ok(Err(_)) if start.elapsed() < ROUND => {

@@ -41,7 +41,30 @@ impl LeaderLookup<'_> {
         request: &R,
         classify: impl Fn(R::Reply) -> Result<T, NotLeader>,
     ) -> (MemberId, T) {
+        self.ask_in_turn(network, request, classify, false).await
+    }
+
+    /// The same, when the guess is late with another request. It is not asked, and the others are at once.
+    pub async fn call_others<R: Request, T>(
+        &self,
+        network: &Network,
+        request: &R,
+        classify: impl Fn(R::Reply) -> Result<T, NotLeader>,
+    ) -> (MemberId, T) {
+        self.ask_in_turn(network, request, classify, true).await
+    }
+
+    async fn ask_in_turn<R: Request, T>(
+        &self,
+        network: &Network,
+        request: &R,
+        classify: impl Fn(R::Reply) -> Result<T, NotLeader>,
+        is_guess_late: bool,
+    ) -> (MemberId, T) {
         let ask = |member| async move {
+            if is_guess_late && member == self.guess {
+                return std::future::pending().await;
+            }
             let reply = timeout(ATTEMPT_TIMEOUT, network.call(member, request)).await;
             (member, reply.ok().and_then(Result::ok))
         };
@@ -52,6 +75,7 @@ impl LeaderLookup<'_> {
         let mut last = self.guess;
         let mut rejections = 0;
         let mut pause = FIRST_RETRY_PAUSE;
+        let mut wait = if is_guess_late { Duration::ZERO } else { hedge_after };
         loop {
             if let Some(member) = next {
                 calls.push(ask(member));
@@ -59,7 +83,7 @@ impl LeaderLookup<'_> {
                 last = member;
             }
             let mut hint = None;
-            let mut until = Instant::now() + hedge_after;
+            let mut until = Instant::now() + std::mem::replace(&mut wait, hedge_after);
             while let Ok(Some((member, reply))) = timeout_at(until, calls.next()).await {
                 match reply.map_or(Err(NotLeader::default()), &classify) {
                     Ok(answer) => return (member, answer),

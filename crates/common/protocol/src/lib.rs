@@ -53,6 +53,6 @@ pub use routing::shard_of;
 pub use secret::{Credential, Secret, SecretError};
 pub use shutdown::Shutdown;
 pub use transport::{
-    BindError, CallError, Channel, MAX_SEARCH_SCALAR_BYTES, Message, Network, PROTOCOL_VERSIONS,
-    Peer, PeerStream, RECEIVED, ReceivedFrameTotals, Request, Router, bind,
+    BindError, CallError, Channel, Flow, MAX_SEARCH_SCALAR_BYTES, Message, Network,
+    PROTOCOL_VERSIONS, Peer, PeerStream, RECEIVED, ReceivedFrameTotals, Request, Router, bind,
 };

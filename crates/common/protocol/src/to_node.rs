@@ -24,6 +24,7 @@ requests! {
     GetNodeReport = 23 => NodeReport;
     SearchAtSnapshot = 24 => Result<String>, MAX_SEARCH_SCALAR_BYTES;
     ReachesMostNodes = 25 => bool;
+    IsReplicating = 28 => bool;
     Ping = 39 => ();
     AwaitIndexing = 47 => Option<IndexingProgress>;
 }
@@ -202,6 +203,11 @@ pub struct SearchAtSnapshot {
 /// Checks that a node is alive, to distinguish a long request from a paused or partitioned node.
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
+
+/// Asks a shard's leader whether entries are still on their way out to its followers. Its answer to a
+/// batch is then late only because the network is slow.
+#[derive(Serialize, Deserialize)]
+pub struct IsReplicating(pub ShardId);
 
 /// Asks whether a node reaches most of the nodes, counting itself.
 #[derive(Serialize, Deserialize)]

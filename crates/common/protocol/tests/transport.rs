@@ -6,13 +6,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{
-    CallError, Channel, Cluster, Member, MemberId, Message, Network, Router, Secret, bind, requests,
+    CallError, Channel, Cluster, Flow, Member, MemberId, Message, Network, Router, Secret, bind,
+    requests,
 };
 use snapdex_runtime::memory::MemoryBudget;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 #[derive(Serialize, Deserialize)]
 struct Echo(String);
@@ -126,6 +128,48 @@ async fn each_call_gets_its_own_reply_and_messages_keep_their_order() {
     for n in 0..1000 {
         assert_eq!(notes.recv().await, Some(n));
     }
+}
+
+#[tokio::test]
+async fn a_small_request_passes_large_ones_unless_it_is_of_their_flow() {
+    let (listener, cluster) = listen().await;
+    let (router, mut served) = reporting();
+    tokio::spawn(router.serve(listener, &cluster));
+    let peer = Network::new(&cluster).peer(MemberId::of("a")).unwrap();
+    let large = |letter: &str| Echo(letter.repeat(4 << 20));
+    let requests = [
+        (Some(Flow(1)), large("a")),
+        (Some(Flow(1)), large("b")),
+        (Some(Flow(1)), Echo("c".into())),
+        (None, large("d")),
+        (Some(Flow(2)), Echo("e".into())),
+        (None, Echo("f".into())),
+    ];
+    futures::future::join_all(requests.iter().map(|(flow, it)| peer.call_in(*flow, it))).await;
+    let order = std::iter::from_fn(|| served.try_recv().ok()?.pop());
+    assert_eq!(String::from_iter(order), "efadbc");
+}
+
+/// The handshake and the answer each take just over half of the limit.
+#[tokio::test]
+async fn a_call_by_address_has_its_limit_for_each_round_trip() {
+    const LIMIT: Duration = Duration::from_secs(6);
+    const DELAY: Duration = Duration::from_millis(3100);
+    let (listener, cluster) = listen().await;
+    let (proxy, distant) = listen().await;
+    let router = Router::default().request(|Echo(text)| sleep(DELAY).map(|()| text));
+    tokio::spawn(router.serve(listener, &cluster));
+    let calling = async {
+        let address = &distant.nodes[0].address;
+        Network::call_as_client_within(&distant, address, None, &Echo("far".into()), LIMIT).await
+    };
+    let carrying = async {
+        let (mut caller, _) = proxy.accept().await.unwrap();
+        sleep(DELAY).await;
+        let mut callee = TcpStream::connect(&cluster.nodes[0].address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut caller, &mut callee).await
+    };
+    assert_eq!(tokio::join!(calling, carrying).0.unwrap(), "far");
 }
 
 #[tokio::test]

@@ -390,7 +390,7 @@ impl Member {
     /// much at a time.
     pub fn limit_memory(&mut self, max_bytes: u64) {
         self.raft.mut_store().max_cache_bytes = max_bytes.min(super::log::MAX_CACHE_BYTES);
-        let batch_bytes = max_bytes / super::leader::NARROW_WINDOW_MESSAGES as u64;
+        let batch_bytes = max_bytes / super::flow_control::NARROW_WINDOW_MESSAGES as u64;
         self.raft.max_msg_size = batch_bytes.clamp(MIN_BATCH_BYTES, BATCH_BYTES);
     }
 

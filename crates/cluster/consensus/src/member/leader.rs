@@ -5,9 +5,8 @@
 //! rejecting one proposal.
 //!
 //! ReadIndex (section 6.4 of Ongaro's thesis) has its own small messages here. The `raft` crate
-//! would use heartbeats, and it treats every heartbeat reply as permission to send more entries. At
-//! thousands per second that would defeat its flow control. All requests of one turn share one
-//! round, and rounds overlap.
+//! would use heartbeats, but the answer to each of those may cost an append (see `flow_control.rs`).
+//! All requests of one turn share one round, and rounds overlap.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,6 +19,7 @@ use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
 use super::WINDOW_MESSAGES;
+use super::flow_control::send_entries;
 use super::leader_transfer::TransferReason;
 use super::log::GroupLog;
 use super::membership::in_force;
@@ -29,8 +29,6 @@ use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex, WorkAtRis
 
 /// On a congested network, more rounds would only make each of them slower.
 const MAX_ROUNDS_IN_FLIGHT: usize = 4;
-/// The window is smaller for a follower that is far behind, because its messages are large.
-pub const NARROW_WINDOW_MESSAGES: usize = 4;
 /// A leader that has this much waiting for a majority or for its own disk steps down.
 const BACKLOG_BYTES: u64 = 1 << 30;
 /// A leader steps down if its own write has taken this long while its followers have gone ahead.
@@ -521,22 +519,5 @@ impl Member {
                 self.effects.demotion = Some((successor, unfit_reason));
             }
         }
-    }
-}
-
-/// Sends a follower the entries that it lacks, as far as its window allows.
-fn send_entries(raft: &mut Raft<GroupLog>, to: MemberId) {
-    let Some(matched) = raft.prs().get(to.0).map(|progress| progress.matched) else { return };
-    let narrow_bytes = NARROW_WINDOW_MESSAGES as u64 * raft.max_msg_size;
-    let is_far_behind = raft.store().bytes_after(matched) > narrow_bytes;
-    let last = raft.raft_log.last_index();
-    let mut previous = 0;
-    while let Some(progress) = raft.mut_prs().get_mut(to.0) {
-        progress.ins.set_cap(if is_far_behind { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES });
-        if progress.next_idx > last || progress.next_idx == previous || progress.is_paused() {
-            return;
-        }
-        previous = progress.next_idx;
-        raft.send_append(to.0);
     }
 }

@@ -16,7 +16,7 @@
 //! itself for a learner, so the rejoin rule would not look for committed entries in its log.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use raft::{ProgressState, ProgressTracker, StateRole};
+use raft::{ProgressTracker, StateRole};
 use snapdex_protocol::{MemberId, Membership};
 
 use super::wire::KnownMembership;
@@ -105,22 +105,6 @@ impl Member {
                 && !before.voters.contains(&follower)
         );
         if lacks_promotion { index.min(committed) } else { index }
-    }
-
-    /// Lets a leader go on sending after `index`, which `follower` has acknowledged but which does not
-    /// count yet. The `raft` crate goes on only when `matched` rises, so it would repeat one message,
-    /// and never reach the promotion. This leaves `matched` alone, and so commits nothing.
-    pub(super) fn resume_sending_after(&mut self, follower: MemberId, index: u64) {
-        let (Some(_), Some(progress)) = (&self.leadership, self.raft.mut_prs().get_mut(follower.0))
-        else {
-            return;
-        };
-        match progress.state {
-            ProgressState::Probe => progress.become_replicate(),
-            ProgressState::Replicate => progress.ins.free_to(index),
-            ProgressState::Snapshot => return,
-        }
-        progress.next_idx = progress.next_idx.max(index + 1);
     }
 
     /// Updates the memberships after a leader's message has changed the log, which used to start

@@ -15,6 +15,7 @@
 mod apply_progress;
 mod conf_change;
 mod election;
+mod flow_control;
 mod foreign_logs;
 mod history;
 mod invariants;

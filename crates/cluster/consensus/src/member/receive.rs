@@ -4,8 +4,6 @@
 //! formed, is allowed by the rejoin rule, and refers to no index beyond our log (on which the `raft`
 //! crate would panic).
 
-use std::time::Duration;
-
 use raft::StateRole;
 use snapdex_protocol::MemberId;
 
@@ -15,8 +13,6 @@ use super::wire::{MessageBody, MessageEnvelope, RaftMessage, RejoinReport, Rejoi
 
 /// A follower takes no more entries while this much waits for its disk.
 const UNSYNCED_BYTES: u64 = 64 << 20;
-/// A follower whose writes take this long is probed with one entry at a time.
-const HANGING_DISK_LATENCY: Duration = Duration::from_secs(1);
 
 impl Member {
     pub fn receive(&mut self, from: MemberId, envelope: MessageEnvelope) {
@@ -190,26 +186,13 @@ impl Member {
             RaftMessage::Appended { index } => {
                 let countable = self.countable_index(from, index);
                 self.step(from, term, RaftMessage::Appended { index: countable });
-                if countable < index && term == self.raft.term {
+                if term == self.raft.term {
                     self.resume_sending_after(from, index);
                 }
             }
-            // Raft answers each of these with entries, which a follower whose disk hangs only drops.
-            // But one that is being promoted needs many, since it is not counted until it has them.
-            RaftMessage::HeartbeatReply
-                if self.has_hanging_disk(from) && self.is_membership_settled() =>
-            {
-                let usual_bytes = std::mem::replace(&mut self.raft.max_msg_size, 1);
-                self.step(from, term, message);
-                self.raft.max_msg_size = usual_bytes;
-            }
+            RaftMessage::HeartbeatReply => self.note_heartbeat_reply(from, term),
             _ => self.step(from, term, message),
         }
-    }
-
-    fn has_hanging_disk(&self, follower: MemberId) -> bool {
-        let report = self.leadership.as_ref().and_then(|it| it.fitness_report_of(follower));
-        report.is_some_and(|it| it.fitness.disk_latency >= HANGING_DISK_LATENCY)
     }
 
     pub(super) fn step(&mut self, from: MemberId, term: u64, mut message: RaftMessage) {

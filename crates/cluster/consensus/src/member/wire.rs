@@ -310,6 +310,11 @@ impl MessageEnvelope {
         matches!(self.body, MessageBody::Commit { is_awaited: false, .. })
     }
 
+    /// Whether it is an append, with or without entries.
+    pub fn is_append(&self) -> bool {
+        matches!(self.body, MessageBody::Raft { message: RaftMessage::Append { .. }, .. })
+    }
+
     /// Roughly its size, in memory or on the wire.
     pub fn size_bytes(&self) -> usize {
         size_of::<Self>() + self.entry_bytes()

@@ -17,6 +17,7 @@ mod bulk_pacing;
 mod disk_gate;
 mod encoded_changes;
 mod indexing_poll;
+mod leader_calls;
 mod outage;
 mod queue;
 mod replica_debt;

@@ -24,7 +24,7 @@ pub struct OutageDetector {
     writer_waits: Notify,
 }
 
-/// A time in which batches are in flight, and none is answered.
+/// A time in which batches are in flight, and none moves or is answered.
 #[derive(Clone, Copy)]
 struct Silence {
     since: Instant,
@@ -37,7 +37,8 @@ impl OutageDetector {
         self.silence.lock().get_or_insert_with(begin);
     }
 
-    pub fn record_answer(&self) {
+    /// Ends the silence, until the next call of [`Self::record_sent`].
+    pub fn record_progress(&self) {
         *self.silence.lock() = None;
     }
 
@@ -138,7 +139,7 @@ mod tests {
             assert_eq!(shard.outages.load(Relaxed), outage);
             sleep(Duration::from_secs(60)).await;
             assert_eq!(shard.seconds_until_refusal().await, 0);
-            shard.detector.record_answer();
+            shard.detector.record_progress();
             assert!(!shard.detector.refuses_writer());
             sleep(Duration::from_secs(60)).await;
             shard.detector.record_sent();

@@ -157,6 +157,19 @@ impl SendWindow {
         Some((encoded.clone(), SentBatch { last: *last, least }))
     }
 
+    /// An empty batch that any member may be sent at any time, beside the window. Its answer shows who
+    /// leads, and which batches that member has already.
+    pub fn empty_batch(&self) -> (Bytes, SentBatch) {
+        let durable = self.durable();
+        let encoded = EncodedChanges::default().to_batch(self.incarnation, Serial(durable.0 + 1));
+        (encoded, SentBatch { last: durable, least: durable })
+    }
+
+    /// Whether every batch has been acknowledged.
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     /// Gives up on the batches in flight, so that they are sent again.
     pub fn rewind(&mut self) {
         self.in_flight = 0;

@@ -3,19 +3,17 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use snapdex_mvcc::{Incarnation, Serial};
-use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::map::ReplicaGroup;
-use snapdex_protocol::to_node::{AppendBatch, AppendReply, CommitNotice, LogEntryId};
+use snapdex_protocol::to_node::{AppendReply, CommitNotice, LogEntryId};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::leader_calls::{Answer, CallEvent, LeaderCalls};
 use super::{
     AckOutcome, ChangeStream, EncodedChanges, FlushUrgency, LINGER, ReplicationProgress,
     SendWindow, StreamState,
 };
-use crate::node_client::{LeaderClient, NodeClient};
+use crate::node_client::NodeClient;
 
 /// When a leader has acknowledged nothing new for this long, its followers are told of the last
 /// committed entry.
@@ -45,14 +43,13 @@ impl ChangeStream {
         if usize::from(self.shard.number) >= layout.shards.len() {
             return StreamState::Lost;
         }
-        let leader = &LeaderClient::of(ReplicaGroup::Shard(self.shard));
         // A lone replica has every change as soon as it is durable.
         let retained_bytes = |replicas| if replicas > 0 { self.capacity_bytes } else { 0 };
         let mut window = SendWindow::new(incarnation, self.capacity_bytes)
             .retaining(retained_bytes(layout.definition.replicas));
         let mut replicated = self.replicated.subscribe();
         let mut durable_at_last_report = Serial(0);
-        let mut calls = FuturesUnordered::new();
+        let mut calls = LeaderCalls::new(self.shard, nodes);
         // The first batch does not wait for a write. It tells the replicas that no more will come
         // from earlier incarnations, so one that still lacks some of that finds out.
         tokio::select! {
@@ -70,29 +67,27 @@ impl ChangeStream {
                 self.notify_replicas(logged, nodes);
                 announced = window.durable();
             }
-            while let Some((batch, sent)) = window.send() {
-                let append = AppendBatch { shard: self.shard, batch };
-                let call = async move {
-                    let began = Instant::now();
-                    let reply = leader.call(nodes, &append).await;
-                    self.pacer.lock().record_round_trip(began.elapsed());
-                    (sent, reply)
-                };
-                calls.push(CommitStage::ShardsAppend.time(call));
-            }
-            if !calls.is_empty() {
+            if !window.is_empty() {
                 self.outage.record_sent();
             }
-            let (sent, AppendReply { applied, logged, is_busy }) = tokio::select! {
+            let has_room = window.has_room();
+            let (Answer { sent, reply, round_trip }, is_of_window) = tokio::select! {
                 biased;
                 Ok(()) = voided.changed() => {
-                    calls.clear();
-                    window.rewind();
+                    calls.start_over(&mut window);
                     window.probe();
                     continue;
                 }
-                Some(answered) = calls.next() => answered,
-                changes = &mut next_changes, if window.has_room() => {
+                event = calls.next(&mut window) => match event {
+                    CallEvent::Answered(answer) => (answer, true),
+                    CallEvent::FoundLeader(answer) => (answer, false),
+                    CallEvent::Moved => {
+                        self.outage.record_progress();
+                        *self.advanced_at.lock() = Instant::now();
+                        continue;
+                    }
+                },
+                changes = &mut next_changes, if has_room => {
                     window.add(changes);
                     self.undurable_bytes.store(window.undurable_bytes(), Relaxed);
                     next_changes.set(self.next_changes());
@@ -120,21 +115,23 @@ impl ChangeStream {
                     continue;
                 }
             };
-            self.outage.record_answer();
+            let AppendReply { applied, logged, is_busy } = reply;
+            self.pacer.lock().record_round_trip(round_trip);
             nodes.is_busy.store(is_busy, Relaxed);
             unannounced = unannounced.max(Some(logged));
             notify_timer.as_mut().reset(Instant::now() + NOTIFY_DELAY);
             match window.answered(sent, applied) {
                 AckOutcome::Durable => {}
-                AckOutcome::Gap => {
-                    calls.clear();
-                    window.rewind();
-                }
+                AckOutcome::Gap => calls.start_over(&mut window),
                 AckOutcome::Fenced => return StreamState::Fenced,
                 AckOutcome::Lost => {
                     tracing::error!("{} answered {applied:?} to {sent:?}", self.label);
                     return StreamState::Lost;
                 }
+            }
+            // A leader that only empty batches can reach is of no use to writers.
+            if is_of_window || window.is_empty() {
+                self.outage.record_progress();
             }
             self.undurable_bytes.store(window.undurable_bytes(), Relaxed);
             let waiters = self.waiters.lock();

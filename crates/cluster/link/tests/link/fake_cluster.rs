@@ -41,6 +41,8 @@ pub struct FakeCluster {
     pub tellings: watch::Receiver<usize>,
     /// The highest serial in an answer that the link has passed on to the followers.
     pub heard: watch::Receiver<Serial>,
+    /// The node that takes empty batches. The others reject them.
+    pub leader: watch::Sender<&'static str>,
     deliveries: mpsc::Receiver<DeliveredBatch>,
 }
 
@@ -85,9 +87,11 @@ impl FakeCluster {
         let (delivered, deliveries) = mpsc::channel(1);
         let (told, tellings) = watch::channel(0);
         let (hear, heard) = watch::channel(Serial(0));
+        let leader = watch::Sender::new(NODES[0]);
         for (name, listener) in listeners {
             let (told, hear) = (told.clone(), hear.clone());
-            let node = node(name, &map, delivered.clone()).message(move |notice: CommitNotice| {
+            let node = node(name, &map, leader.subscribe(), delivered.clone());
+            let node = node.message(move |notice: CommitNotice| {
                 told.send_modify(|count| *count += 1);
                 hear.send_modify(|heard| *heard = Serial(notice.logged.index).max(*heard));
             });
@@ -97,7 +101,8 @@ impl FakeCluster {
         let indexes = [(generation, definition.into())];
         let link =
             Link::start(INCARNATION, database, &holder(Network::new(&cluster)).await, indexes);
-        FakeCluster { index: link.index(generation).unwrap(), link, tellings, heard, deliveries }
+        let index = link.index(generation).unwrap();
+        FakeCluster { index, link, tellings, heard, leader, deliveries }
     }
 
     pub async fn delivery(&mut self) -> DeliveredBatch {
@@ -131,6 +136,7 @@ impl DeliveredBatch {
 fn node(
     node: &'static str,
     map: &Arc<ClusterMap>,
+    leader: watch::Receiver<&'static str>,
     delivered: mpsc::Sender<DeliveredBatch>,
 ) -> Router {
     Router::default()
@@ -141,7 +147,11 @@ fn node(
         .request(move |AppendBatch { shard, batch }| {
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
             let batch: ChangeBatch = postcard::from_bytes(&batch).unwrap();
+            let leads = *leader.borrow() == node;
             let applied = async move {
+                if batch.changes.is_empty() && !leads {
+                    return Err(NotLeader::default());
+                }
                 if batch.changes.is_empty() && batch.first == Serial(1) {
                     return Ok(AppliedSerial { incarnation: batch.incarnation, serial: Serial(0) });
                 }

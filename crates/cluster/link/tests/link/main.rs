@@ -81,12 +81,15 @@ async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
     let first = cluster.delivery().await;
     let batch = first.batch.clone();
 
+    cluster.leader.send_replace("c");
     first.answer(Err(NotLeader { hint: Some(MemberId::of("c")) }));
     let hinted = cluster.delivery().await;
     assert_eq!((hinted.node, &hinted.batch), ("c", &batch));
+    cluster.leader.send_replace("a");
     drop(hinted);
     let silent = cluster.delivery().await;
     assert_eq!((silent.node, &silent.batch), ("a", &batch));
+    cluster.leader.send_replace("b");
     let leader = cluster.delivery().await;
     assert_eq!((leader.node, &leader.batch), ("b", &batch));
     assert!(early.prepare().now_or_never().is_none());
@@ -97,6 +100,19 @@ async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
     let next = cluster.delivery().await;
     assert_eq!((next.node, next.batch.first), ("b", Serial(2)));
     assert!(late.prepare().now_or_never().is_none());
+}
+
+/// The writer's refusal shows that the leader has been silent for the whole timeout.
+#[tokio::test]
+async fn a_leader_that_is_late_gets_its_batch_once_and_no_follower_gets_it() {
+    let mut cluster = FakeCluster::new(1).await;
+    let mut transaction = cluster.link.transaction(1);
+    cluster.insert(&mut transaction, 1).await.unwrap();
+    let _unanswered = cluster.delivery().await;
+    tokio::select! {
+        again = cluster.delivery() => panic!("{} was sent {:?}", again.node, again.batch),
+        outcome = transaction.prepare() => assert!(outcome.is_err()),
+    }
 }
 
 #[tokio::test]

@@ -19,8 +19,8 @@ use tokio::time::timeout;
 use super::witnesses::reach;
 use super::{MapGroupMember, MapVoter};
 
-/// A node gives a server a second to answer.
-const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node needs five round trips to hear a server, and the question takes one more.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn routes(voter: &Arc<MapVoter>, router: Router) -> Router {

@@ -20,16 +20,16 @@ use tokio::time::{Instant, sleep, timeout};
 use super::dial::dial;
 use super::frame::{self, Frame, FrameKind};
 use super::handshake::Introduction;
-use super::keepalive::ClientKeepalive;
-use super::outbox::Outbox;
+use super::keepalive::{ClientKeepalive, SILENCE_TIMEOUT};
+use super::outbox::{Order, Outbox};
 use super::records::{PeerStream, RecordLayer};
-use super::{Channel, Message, Request, handshake};
+use super::{Channel, Flow, Message, Request, handshake};
 use crate::identity::Sighting;
 use crate::{Cluster, ClusterIdentity, Member, MemberId, essential};
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
-/// How long a call over a connection of its own may take.
-const ONE_CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long each round trip may take, of the five or so that a call over a connection of its own needs.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PEERS: usize = 4096;
 const MAX_ADDRESSES: usize = 3;
 
@@ -246,8 +246,18 @@ impl Network {
 
     /// Calls the member `id`.
     pub async fn call<R: Request>(&self, id: MemberId, request: &R) -> Result<R::Reply, CallError> {
+        self.call_in(None, id, request).await
+    }
+
+    /// The same, in `flow` if there is one: see [`Peer::call_in`].
+    pub async fn call_in<R: Request>(
+        &self,
+        flow: Option<Flow>,
+        id: MemberId,
+        request: &R,
+    ) -> Result<R::Reply, CallError> {
         match self.peer(id) {
-            Some(peer) => peer.call(request).await,
+            Some(peer) => peer.call_in(flow, request).await,
             None => Err(CallError { peer: id.to_string(), reason: "it is not a member".into() }),
         }
     }
@@ -258,7 +268,17 @@ impl Network {
         address: &str,
         callee: Option<MemberId>,
     ) -> io::Result<PeerStream> {
-        let (stream, introduction) = greet(cluster, address, callee, Channel::Control).await?;
+        Network::connect_within(cluster, address, callee, SILENCE_TIMEOUT).await
+    }
+
+    async fn connect_within(
+        cluster: &Cluster,
+        address: &str,
+        callee: Option<MemberId>,
+        step_limit: Duration,
+    ) -> io::Result<PeerStream> {
+        let (stream, introduction) =
+            greet(cluster, address, callee, Channel::Control, step_limit).await?;
         introduction.check()?;
         Ok(stream)
     }
@@ -270,21 +290,21 @@ impl Network {
         address: &str,
         request: &R,
     ) -> io::Result<R::Reply> {
-        Network::call_once(cluster, address, None, request).await
+        Network::call_once(Network::connect_at(cluster, address, None).await?, request).await
     }
 
     /// Calls `callee`, or else whichever member is at `address`, whatever cluster id it has. It uses a
-    /// connection of its own, and gives up after a second.
+    /// connection of its own, and gives up if any step takes a second.
     pub async fn call_as_client<R: Request>(
         cluster: &Cluster,
         address: &str,
         callee: Option<MemberId>,
         request: &R,
     ) -> io::Result<R::Reply> {
-        Network::call_as_client_within(cluster, address, callee, request, ONE_CALL_TIMEOUT).await
+        Network::call_as_client_within(cluster, address, callee, request, STEP_TIMEOUT).await
     }
 
-    /// The same, but it gives up after `limit`.
+    /// The same, but each step may take `limit`.
     pub async fn call_as_client_within<R: Request>(
         cluster: &Cluster,
         address: &str,
@@ -293,30 +313,24 @@ impl Network {
         limit: Duration,
     ) -> io::Result<R::Reply> {
         let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
-        timeout(limit, Network::call_once(&client, address, callee, request)).await?
+        let stream = Network::connect_within(&client, address, callee, limit).await?;
+        timeout(limit, Network::call_once(stream, request)).await?
     }
 
     /// The cluster id of whatever answers as `member` at its address.
     pub(crate) async fn sight(cluster: &Cluster, member: &Member) -> Sighting {
         let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
-        let greeting = greet(&client, &member.address, Some(member.id()), Channel::Control);
-        match timeout(ONE_CALL_TIMEOUT, greeting).await {
-            Ok(Ok((_, introduction))) => sighting_of(&introduction),
-            _ => Sighting::Unreachable,
-        }
+        let callee = Some(member.id());
+        let greeted = greet(&client, &member.address, callee, Channel::Control, STEP_TIMEOUT).await;
+        greeted.map_or(Sighting::Unreachable, |(_, introduction)| sighting_of(&introduction))
     }
 
-    async fn call_once<R: Request>(
-        cluster: &Cluster,
-        address: &str,
-        callee: Option<MemberId>,
-        request: &R,
-    ) -> io::Result<R::Reply> {
-        let stream = Network::connect_at(cluster, address, callee).await?;
+    async fn call_once<R: Request>(stream: PeerStream, request: &R) -> io::Result<R::Reply> {
         let (socket, records) = RecordLayer::detach(*stream);
         let outbox = Outbox::default();
         let mut reply = None;
-        outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());
+        let frame = frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default();
+        outbox.push(&frame, Order::Express);
         let receive = |frame: Frame| {
             reply =
                 postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == FrameKind::Reply);
@@ -365,6 +379,16 @@ impl Network {
         self.is_down(id) && (self.sighting(id) == Sighting::Unreachable || self.is_foreign(id))
     }
 
+    /// Whether this process has more to send to some peer than it can get rid of at once.
+    pub fn has_backlog(&self) -> bool {
+        self.peers.read().values().flatten().any(|peer| peer.0.outbox.has_backlog())
+    }
+
+    /// Whether frames of `flow` wait for some peer. A connection on which nothing moves is soon closed.
+    pub fn is_sending(&self, flow: Flow) -> bool {
+        self.peers.read().values().flatten().any(|peer| peer.progress_in(flow).is_some())
+    }
+
     /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
     /// which is in use more steadily. It is a hint for choosing among peers.
     pub fn is_down(&self, id: MemberId) -> bool {
@@ -379,16 +403,31 @@ impl Peer {
     /// Sends `request`, and waits until it is answered or the connection fails. A live peer may
     /// take any length of time, so callers need their own deadline.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
+        self.call_in(None, request).await
+    }
+
+    /// The same, behind all earlier frames of `flow`, if there is one. The outbox then has no limit, so
+    /// the caller needs a window. If it gives up before the request has begun to leave, none of it does.
+    pub async fn call_in<R: Request>(
+        &self,
+        flow: Option<Flow>,
+        request: &R,
+    ) -> Result<R::Reply, CallError> {
         let failed = |reason: String| CallError { peer: self.0.name.clone(), reason };
-        let call = PendingCall { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
-        let frame = frame::encode(FrameKind::Request, R::METHOD, call.id, request)
+        let id = self.0.next_call.fetch_add(1, Relaxed);
+        let frame = frame::encode(FrameKind::Request, R::METHOD, id, request)
             .ok_or_else(|| failed("the request is too large to send".into()))?;
+        let order = flow.map_or(Order::by_size(&frame), Order::In);
+        let _call = PendingCall { connection: &self.0, id, order };
         let (sender, reply) = oneshot::channel();
-        self.0.calls.lock().insert(call.id, sender);
-        if !self.outbox().send_on(self.0.channel, &frame) {
-            self.0.calls.lock().remove(&call.id);
+        self.0.calls.lock().insert(id, sender);
+        if flow.is_some() {
+            self.outbox().push_beyond_limit(&frame, order);
+        } else if !self.outbox().send_on(self.0.channel, &frame) {
+            self.0.calls.lock().remove(&id);
             return Err(failed("too much is waiting to be sent to it".into()));
         }
+        drop(frame);
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
         let decoded = postcard::from_bytes(&body);
         // The connection's task allocated these bytes, and may still share their buffer.
@@ -396,11 +435,30 @@ impl Peer {
         decoded.map_err(|error| failed(format!("a garbled reply: {error}")))
     }
 
-    /// Sends `message`, or drops it if the peer is down or far behind. It never blocks. It may
-    /// cost a system call, so the caller should put all that it has to say in one message.
+    /// Sends `message` ahead of all data, or drops it if the peer is down or far behind. It never
+    /// blocks. It may cost a system call, so the caller should put all that it has to say in one message.
     pub fn send<M: Message>(&self, message: &M) {
+        self.write(message, Order::Express);
+    }
+
+    /// The same for a message with data, which goes behind all earlier frames of `flow`.
+    pub fn send_in<M: Message>(&self, flow: Flow, message: &M) {
+        self.write(message, Order::In(flow));
+    }
+
+    /// Whether no flow waits, and data of this size is so little that [`Peer::send`] may be used for it.
+    pub fn has_express_room(&self, bytes: usize) -> bool {
+        self.0.outbox.has_express_room(bytes)
+    }
+
+    /// While frames of `flow` wait, a number that changes whenever the queue that they are in moves.
+    pub fn progress_in(&self, flow: Flow) -> Option<u64> {
+        self.0.outbox.progress_in(flow)
+    }
+
+    fn write<M: Message>(&self, message: &M, order: Order) {
         if let Some(frame) = frame::encode(FrameKind::Message, M::METHOD, 0, message) {
-            self.outbox().write(&frame);
+            self.outbox().write(&frame, order);
         }
     }
 
@@ -414,14 +472,21 @@ impl Peer {
 struct PendingCall<'a> {
     connection: &'a Connection,
     id: u64,
+    order: Order,
 }
 
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
-        let is_unanswered = self.connection.calls.lock().remove(&self.id).is_some();
-        if is_unanswered && self.connection.channel == Channel::Search {
+        let Connection { calls, channel, outbox, .. } = self.connection;
+        if calls.lock().remove(&self.id).is_none() {
+            return;
+        }
+        if let Order::In(flow) = self.order {
+            outbox.withdraw(flow, self.id);
+        }
+        if *channel == Channel::Search {
             let cancel = frame::encode(FrameKind::Cancel, 0, self.id, &()).unwrap_or_default();
-            self.connection.outbox.push_beyond_limit(&cancel);
+            outbox.push_beyond_limit(&cancel, self.order);
         }
     }
 }
@@ -462,8 +527,9 @@ async fn greet(
     address: &str,
     callee: Option<MemberId>,
     channel: Channel,
+    step_limit: Duration,
 ) -> io::Result<(PeerStream, Introduction)> {
-    handshake::call(dial(address).await?, cluster, callee, channel).await
+    handshake::call(dial(address).await?, cluster, callee, channel, step_limit).await
 }
 
 fn sighting_of(introduction: &Introduction) -> Sighting {
@@ -477,7 +543,8 @@ impl Connection {
 
     async fn connect(&self) -> io::Result<(PeerStream, Introduction)> {
         let callee = Some(MemberId::of(&self.name));
-        let greeted = greet(&self.cluster, &self.address(), callee, self.channel).await;
+        let greeted =
+            greet(&self.cluster, &self.address(), callee, self.channel, SILENCE_TIMEOUT).await;
         *self.sighting.lock() =
             greeted.as_ref().map_or(Sighting::Unreachable, |it| sighting_of(&it.1));
         let (stream, introduction) = greeted?;

@@ -14,6 +14,7 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -88,16 +89,19 @@ pub fn unseated() -> io::Error {
 }
 
 /// The caller's side. It fails unless the other side is `callee`, or any member if that is `None`.
+/// Each of its two round trips may take `step_limit`.
 pub async fn call(
     socket: TcpStream,
     cluster: &Cluster,
     callee: Option<MemberId>,
     channel: Channel,
+    step_limit: Duration,
 ) -> io::Result<(PeerStream, Introduction)> {
     socket.set_nodelay(true)?;
     let securing = Box::pin(tls::connect(socket, &cluster.secret));
-    let (stream, secret) = timeout(SILENCE_TIMEOUT, securing).await??;
-    exchange_greetings(stream, secret, Greeting::new(cluster, callee, channel), true).await
+    let (stream, secret) = timeout(step_limit, securing).await??;
+    let ours = Greeting::new(cluster, callee, channel);
+    timeout(step_limit, exchange_greetings(stream, secret, ours, true)).await?
 }
 
 /// The callee's side. It fails unless the caller has the secret.
@@ -111,7 +115,8 @@ pub async fn answer(
     timeout(SILENCE_TIMEOUT, socket.readable()).await??;
     let securing = Box::pin(tls::accept(socket, &cluster.secret));
     let (stream, secret) = timeout(SILENCE_TIMEOUT, securing).await??;
-    exchange_greetings(stream, secret, Greeting::new(cluster, me, Channel::Control), false).await
+    let ours = Greeting::new(cluster, me, Channel::Control);
+    timeout(SILENCE_TIMEOUT, exchange_greetings(stream, secret, ours, false)).await?
 }
 
 /// Whether `error` means that the other side answered, but is not who it should be.
@@ -182,14 +187,11 @@ async fn exchange_greetings(
     ours: Greeting,
     is_calling: bool,
 ) -> io::Result<(PeerStream, Introduction)> {
-    let exchange = async {
-        stream.write_all(&ours.encode()).await?;
-        stream.flush().await?;
-        let mut bytes = vec![0; stream.read_u8().await?.into()];
-        stream.read_exact(&mut bytes).await?;
-        Greeting::decode(&bytes)
-    };
-    let theirs = timeout(SILENCE_TIMEOUT, exchange).await??;
+    stream.write_all(&ours.encode()).await?;
+    stream.flush().await?;
+    let mut bytes = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut bytes).await?;
+    let theirs = Greeting::decode(&bytes)?;
     let version = ours.version_with(&theirs)?;
     if theirs.cluster != ours.cluster {
         return Err(mismatch(

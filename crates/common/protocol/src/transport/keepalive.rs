@@ -24,7 +24,7 @@ pub const SILENCE_TIMEOUT: Duration = TICK.saturating_mul(TICKS_TO_GIVE_UP);
 /// After this many ticks of silence, a client checks the connection even if it waits for nothing.
 const IDLE_TICKS: u32 = 40;
 
-/// A heartbeat may be queued behind much data, so a server that is reading also sends one this
+/// A slow network may hold much data ahead of a heartbeat, so a server that is reading also sends one this
 /// often.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(500);
 const CALLEE_TICK: Duration = TICK.saturating_mul(IDLE_TICKS);
@@ -124,6 +124,7 @@ fn unless_over(ticks: u32) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::transport::outbox::Order;
 
     /// The ticks at which a client sends a heartbeat, in a hundred, and the one at which it gives up.
     fn story(has_calls: bool, has_sent: bool, is_answered: bool) -> (Vec<u32>, Option<u32>) {
@@ -131,7 +132,7 @@ mod tests {
         let mut sends_heartbeat = Vec::new();
         let mut caller = ClientKeepalive::new(Instant::now(), &outbox, || has_calls);
         if has_sent {
-            outbox.push(b"message");
+            outbox.push(b"message", Order::Express);
         }
         for tick in 1..=100 {
             let Ok(sends_heartbeat_now) = caller.tick() else {

@@ -4,7 +4,11 @@
 //! So batching grows with load and adds no delay. A silent connection is closed, which turns a
 //! paused or partitioned peer into an ordinary error. Nothing is resent, because only the caller
 //! knows whether a retry is safe.
+//!
+//! Signs of life never wait behind data: small frames pass large ones. What must stay in order behind
+//! a large frame names the same [`Flow`]. Other requests and replies may arrive in any order.
 
+mod backlog;
 mod client;
 mod decode;
 mod dial;
@@ -20,6 +24,7 @@ mod tls;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use backlog::Flow;
 pub use client::{CallError, Network, Peer};
 pub use decode::MAX_SEARCH_SCALAR_BYTES;
 pub use frame::{RECEIVED, ReceivedFrameTotals};
@@ -30,7 +35,7 @@ pub use server::{BindError, Router, bind};
 /// The kind of traffic that a connection carries.
 ///
 /// Clients decide how many searches there are and how large their replies get. On a shared
-/// connection, one large reply would delay every Raft message behind it (head-of-line blocking).
+/// connection, they would compete with Raft's entries for the same queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
     /// Raft, the link's streams, the feed, and everything else but searches.
@@ -53,7 +58,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// A notice with no reply. Messages to one peer arrive in order, but any may be lost.
+/// A notice with no reply. Messages to one peer arrive in order unless their flows differ, but any
+/// may be lost.
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Tells this type from every other on the wire. Requests use the same numbers.
     const METHOD: u16;

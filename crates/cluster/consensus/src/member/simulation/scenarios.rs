@@ -178,6 +178,30 @@ fn a_follower_whose_disk_hangs_is_offered_one_entry_at_a_time() {
     world.recover();
 }
 
+/// Appends wait in their queue for three seconds, and everything else passes them.
+#[test]
+fn entries_that_heartbeats_pass_are_sent_once() {
+    for is_probed in [false, true] {
+        let mut world = settled(3);
+        if is_probed {
+            split(&mut world, &[&[A, B]]);
+            world.run(3);
+            world.commit();
+        }
+        let has_entries = |packet: &Packet| packet.to == C && packet.envelope.entry_bytes() > 0;
+        let is_backed_up = Cell::new(false);
+        world.network = Box::new(move |packet| {
+            is_backed_up.update(|it| it || has_entries(packet));
+            let waits = is_backed_up.get() && packet.to == C && packet.envelope.is_append();
+            if waits { PacketFate::Waits } else { PacketFate::Arrives }
+        });
+        world.propose(A);
+        world.run(3);
+        assert_eq!(world.packets.iter().filter(|packet| has_entries(packet)).count(), 1);
+        world.recover();
+    }
+}
+
 #[test]
 fn a_leader_is_elected_even_if_an_fsync_takes_a_second() {
     let mut world = settled(3);
