@@ -285,17 +285,12 @@ impl WalReader {
             self.headers.page.clear();
             close_file(self.headers.state);
             close_file(self.state);
-            // SAFETY: a record begins or ends there.
-            unsafe { pg_sys::XLogBeginRead(self.state, self.next.0) };
+            self.go_to(self.next);
         }
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed && self.stopped_at.is_none() {
                 match self.headers.skip(self.next, flushed) {
-                    Ok(Some(next)) | Err(IncompleteWalRecord::Abandoned(next)) => {
-                        self.next = next;
-                        // SAFETY: a record begins or ends there.
-                        unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
-                    }
+                    Ok(Some(next)) | Err(IncompleteWalRecord::Abandoned(next)) => self.go_to(next),
                     Ok(None) if self.advance()? => {
                         // SAFETY: a record has just been read.
                         let record = unsafe { &*(*self.state).record };
@@ -303,7 +298,12 @@ impl WalReader {
                         self.stopped_at = stops.then_some(Lsn(record.lsn));
                         take(record)?
                     }
-                    Ok(None) | Err(IncompleteWalRecord::NotFlushed) => break,
+                    // Older minor releases wait for the whole of a record that a crash has cut short.
+                    Ok(None) => match self.headers.end_of_any(self.next, flushed) {
+                        Err(IncompleteWalRecord::Abandoned(next)) => self.go_to(next),
+                        _ => break,
+                    },
+                    Err(IncompleteWalRecord::NotFlushed) => break,
                 }
                 pgrx::check_for_interrupts!();
             }
@@ -315,6 +315,13 @@ impl WalReader {
                 .catch_when(PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, |_| Ok(false))
                 .execute()
         })
+    }
+
+    /// A record must begin or end there.
+    fn go_to(&mut self, next: Lsn) {
+        self.next = next;
+        // SAFETY: the reader checks what it finds.
+        unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
     }
 
     /// Moves to the next record, unless the flush stopped inside it.
@@ -425,9 +432,7 @@ impl Drop for WalReader {
 impl WalHeaderReader {
     /// The end of the record at `record`, if it is a long one that does not concern us.
     fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, IncompleteWalRecord> {
-        // Records are aligned, so the length, which comes first, is never split between pages.
-        let start = record.0 + page_header_bytes(record.0);
-        let length = u32::from_ne_bytes(self.read(start)?);
+        let (start, length) = self.start_and_length(record)?;
         if length <= MAX_SHORT_RECORD_BYTES {
             return Ok(None);
         }
@@ -436,6 +441,22 @@ impl WalHeaderReader {
         let end = Lsn(end.next_multiple_of(pg_sys::MAXIMUM_ALIGNOF.into()));
         let manager = self.verified_manager(start, length)?;
         Ok(manager.filter(|&manager| !MANAGERS.contains(&manager.into())).map(|_| end))
+    }
+
+    fn start_and_length(&mut self, record: Lsn) -> Result<(u64, u32), IncompleteWalRecord> {
+        // Records are aligned, so the length, which comes first, is never split between pages.
+        let start = record.0 + page_header_bytes(record.0);
+        Ok((start, u32::from_ne_bytes(self.read(start)?)))
+    }
+
+    /// As [`Self::end_of`], for the record at `record`, whatever its length.
+    fn end_of_any(
+        &mut self,
+        record: Lsn,
+        flushed: Lsn,
+    ) -> Result<Option<u64>, IncompleteWalRecord> {
+        let (start, length) = self.start_and_length(record)?;
+        self.end_of(start, length, flushed)
     }
 
     /// The position after the record at `start`, unless the next page contradicts its `length`.
