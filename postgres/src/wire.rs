@@ -124,7 +124,8 @@ pub enum Call {
     /// Makes a table's index stale until it has been rebuilt, and fails its builds: `()`.
     Suspend(TableId, Option<Waiver>),
     /// Fails if the map has replaced this server, and waits while it cannot say: `()`.
-    ConfirmEpoch { is_restoring: bool },
+    /// Before a commit, it names the transaction.
+    ConfirmEpoch { writer: Option<Xid>, is_restoring: bool },
     /// Whether a table that has no capture target may be indexed all the same: `bool`.
     MayHaveStaleIndex,
     /// Fails unless the nodes have room for more replicas of a generation: `()`.

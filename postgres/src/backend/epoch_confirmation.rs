@@ -23,6 +23,7 @@ use crate::pg::{self, ChangedRowCounts, TableId, after_commit, shared_memory, tr
 use crate::relay::promotion::Promotion;
 use crate::waiver::{Waiver, may_have_rival, word_needed};
 use crate::wire::Call;
+use crate::xid::Xid;
 use crate::{folder, settings};
 
 /// A short `snapdex.timeout` must not turn an election or a restart of the relay into doubt.
@@ -57,7 +58,7 @@ impl BackendSession {
             }
         };
         if is_indexed {
-            self.confirm_epoch(deadline)?;
+            self.confirm_epoch(Some(transaction::xid()), deadline)?;
         }
         Ok(is_indexed)
     }
@@ -80,9 +81,9 @@ impl BackendSession {
         })
     }
 
-    fn confirm_epoch(&mut self, deadline: Instant) -> Result<()> {
+    fn confirm_epoch(&mut self, writer: Option<Xid>, deadline: Instant) -> Result<()> {
         let is_restoring = pg::is_restoring_a_dump();
-        self.call_any_relay(|| Call::ConfirmEpoch { is_restoring }, deadline)
+        self.call_any_relay(|| Call::ConfirmEpoch { writer, is_restoring }, deadline)
     }
 }
 
@@ -95,7 +96,7 @@ pub fn note_target(table: TableId) {
 pub fn confirm_after_commit() {
     after_commit::run(|| {
         let deadline = Instant::now() + settings::timeout().max(MIN_DOUBT_TIMEOUT);
-        if let Err(error) = with_session(|session| session.confirm_epoch(deadline)) {
+        if let Err(error) = with_session(|session| session.confirm_epoch(None, deadline)) {
             pg::end_session_in_doubt(&format!(
                 "the outcome of this commit is unknown: it is on this server's disk, but the search \
                  cluster has not confirmed that this server is still the primary ({})",
@@ -111,7 +112,7 @@ pub fn waiver_for_command() -> Result<Option<Waiver>> {
     let waiver = Waiver::of_command(settings::is_only_primary(), has_rival());
     if waiver.is_none() {
         let confirm =
-            |()| with_session(|it| it.confirm_epoch(Instant::now() + settings::timeout()));
+            |()| with_session(|it| it.confirm_epoch(None, Instant::now() + settings::timeout()));
         await_deposition().and_then(confirm).map_err(|error| word_needed(&error.reason))?;
     }
     Ok(waiver)
@@ -133,7 +134,7 @@ pub fn confirm_if_promoted() -> Result<()> {
     await_deposition()?;
     let obstacle = shared_memory::get().and_then(|it| it.obstacle());
     if obstacle == Some(EpochObstacle::NotEnrolled) && Promotion::read().is_some() {
-        with_session(|it| it.confirm_epoch(Instant::now() + settings::timeout()))?;
+        with_session(|it| it.confirm_epoch(None, Instant::now() + settings::timeout()))?;
     }
     Ok(())
 }

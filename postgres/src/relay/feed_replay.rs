@@ -1,5 +1,6 @@
 //! Works the feed out from the WAL. The relay does that on a primary, and so does a standby's worker.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use super::wal_state::{Checkpoint, WalReplayState};
 use crate::pg::wal::{DecodedRecord, Lsn, Timeline, WalReader};
 use crate::spool;
 use crate::wal_record::WalRecord;
+use crate::xid::Xid;
 
 pub struct FeedReplay {
     pub wal_state: WalReplayState,
@@ -24,6 +26,9 @@ pub struct FeedReplay {
     pub history: WalHistory,
     /// The history's floor, for other threads.
     pub floor: Arc<Mutex<Option<Floor>>>,
+    /// The transactions that have written an indexed table and may have no commit in the feed, as when its
+    /// index is stale. Their commits raise the floor too.
+    pub confirmed_writers: Arc<Mutex<BTreeSet<Xid>>>,
     /// Where the last heartbeat that was read ends, and its time.
     pub last_heartbeat: Option<(Lsn, Duration)>,
     pub reader: WalReader,
@@ -39,6 +44,7 @@ impl FeedReplay {
             announcements: Announcements::default(),
             history: WalHistory::default(),
             floor: Arc::default(),
+            confirmed_writers: Arc::default(),
             last_heartbeat: None,
             reader: WalReader::new(start),
             trims: Vec::new(),
@@ -93,9 +99,18 @@ impl FeedReplay {
                 DecodedRecord::DatabaseDropped(it) => self.wal_state.has_generations(it),
                 _ => false,
             };
+            let is_confirmed_commit = match record {
+                DecodedRecord::Committed(xid, _) => self.confirmed_writers.lock().remove(&xid),
+                DecodedRecord::Aborted(xid) => {
+                    self.confirmed_writers.lock().remove(&xid);
+                    false
+                }
+                _ => false,
+            };
             self.announcements.observe(&record);
             let record = self.wal_state.apply(record)?;
             if changes_catalogue
+                || is_confirmed_commit
                 || matches!(record, Some(FeedRecord { event: FeedEvent::Commit(_), .. }))
             {
                 self.history.record_change(end.0);

@@ -37,7 +37,7 @@ mod unmarked_indexes;
 pub mod wal_state;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -104,6 +104,8 @@ pub struct Relay {
     link: OnceLock<Link>,
     /// The writers whose changes are durable, and whose outcomes the WAL has yet to tell.
     committing: Mutex<BTreeMap<Xid, Transaction>>,
+    /// See [`feed_replay::FeedReplay::confirmed_writers`].
+    confirmed_writers: Arc<Mutex<BTreeSet<Xid>>>,
     /// Held while a prepared transaction is sent again.
     resuming: tokio::sync::Mutex<()>,
     /// Held while a generation is created, so that it counts against its owner's next.
@@ -263,6 +265,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         is_map_silent: AtomicBool::new(false),
         began_detached: keeper.role() == snapdex_link::Role::Detached,
         committing: Mutex::default(),
+        confirmed_writers: log.confirmed_writers.clone(),
         resuming: Default::default(),
         creating: Default::default(),
         jobs,

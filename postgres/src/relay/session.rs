@@ -231,7 +231,8 @@ impl RelaySession {
             Call::AdmitReplicas { generation, replicas, owned } => {
                 frame(number, self.admit_replicas(generation, replicas, owned).await)
             }
-            Call::ConfirmEpoch { is_restoring } => {
+            Call::ConfirmEpoch { writer, is_restoring } => {
+                self.relay.confirmed_writers.lock().extend(writer);
                 frame(number, self.relay.confirm_epoch(is_restoring).await)
             }
             Call::MayHaveStaleIndex => {
