@@ -10,11 +10,14 @@
 //! it is wrong, it is left to PostgreSQL's reader, which reads it afresh and reports any damage.
 //!
 //! A standby that restores a segment from the archive replaces the file that it had streamed a part of.
-//! So its readers open their files anew for each read, after they have learnt how far to read.
+//! So its readers look for that before each read, after they have learnt how far to read.
 
 use std::ffi::c_char;
-use std::mem::offset_of;
+use std::fs::{self, File};
+use std::mem::{ManuallyDrop, offset_of};
 use std::ops::Range;
+use std::os::fd::FromRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::panic::AssertUnwindSafe;
 use std::ptr::{null, null_mut};
 use std::time::Duration;
@@ -283,8 +286,8 @@ impl WalReader {
     ) -> Result<bool, String> {
         if self.is_of_standby && self.next < flushed {
             self.headers.page.clear();
-            close_file(self.headers.state);
-            close_file(self.state);
+            forget_replaced_file(self.headers.state);
+            forget_replaced_file(self.state);
             self.go_to(self.next);
         }
         let read_all = AssertUnwindSafe(|| {
@@ -587,14 +590,23 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
     (state, progress)
 }
 
-/// Has a reader forget its file, and the page that it has read from that.
-fn close_file(state: *mut pg_sys::XLogReaderState) {
+/// Has a reader forget its page, and its file if another has taken that one's name. A file that a
+/// restartpoint has removed stays open, since the reader may have yet to finish it.
+fn forget_replaced_file(state: *mut pg_sys::XLogReaderState) {
     // SAFETY: `allocate_reader` made it, and `WALRead` opens a file whenever none is open.
     unsafe {
-        if (*state).seg.ws_file >= 0 {
+        (*state).readLen = 0;
+        let pg_sys::WALOpenSegment { ws_file, ws_segno, ws_tli } = (*state).seg;
+        if ws_file < 0 {
+            return;
+        }
+        let per_log = (1 << u32::BITS) / pg_sys::wal_segment_size as u64;
+        let path =
+            format!("pg_wal/{ws_tli:08X}{:08X}{:08X}", ws_segno / per_log, ws_segno % per_log);
+        let open = ManuallyDrop::new(File::from_raw_fd(ws_file)).metadata();
+        if fs::metadata(path).is_ok_and(|named| !open.is_ok_and(|it| it.ino() == named.ino())) {
             pg_sys::ffi::pg_guard_ffi_boundary(|| wal_segment_close(state));
         }
-        (*state).readLen = 0;
     }
 }
 

@@ -99,10 +99,13 @@ fn serve() -> Result<(), Box<dyn Error>> {
 
     let mut reader = WalReader::new(wal::recovery_end().expect("recovery has begun"));
     // Recovery does not wait for this worker, and a base backup lacks the spools that were made meanwhile.
-    WalReader::new(wal::redo_start()).read(|record, _| {
+    let spooled = WalReader::new(wal::redo_start()).read(|record, _| {
         replay_spool(&record);
         Ok(())
-    })?;
+    });
+    // The next worker would fail at the same place, and a spool that is missing costs only a rebuild.
+    spooled
+        .unwrap_or_else(|reason| pgrx::warning!("prepared transactions may be unread: {reason}"));
     let mut nonce = None;
     // The floor at which the last run ended, and the end of the record that ended it.
     let mut ended_run = None;
