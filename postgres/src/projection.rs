@@ -1,6 +1,6 @@
 //! What a [`Projection`] does with stored rows, apart from reading them.
 
-pub use snapdex_relay::projection::{Projection, infer_mapping};
+pub use snapdex_relay::projection::{Projection, expect_known_exclusions, infer_mapping};
 use snapdex_relay::table::{TableColumns, TableRow};
 use snapdex_schema::{Result, Value};
 

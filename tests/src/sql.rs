@@ -96,35 +96,9 @@ pub fn expect_same_answer(search: &Value, scan: &Value) -> Result<()> {
     for part in ["hits", "aggregations"] {
         let search = &search[part];
         let scan = &scan[part];
-        let is_same = search == scan || with_ties_in_order(search) == with_ties_in_order(scan);
-        ensure!(is_same, "the {part} differ\nindex: {search}\n scan: {scan}");
+        ensure!(search == scan, "the {part} differ\nindex: {search}\n scan: {scan}");
     }
     Ok(())
-}
-
-/// Two rows with one key come in either order if their hits differ only in what breaks no tie. This
-/// gives them one order.
-fn with_ties_in_order(value: &Value) -> Value {
-    const BREAK_NO_TIE: [&str; 3] = ["inner_hits", "_explanation", "_ignored"];
-    let tie_breakers = |hit: &Value| {
-        let mut hit = hit.as_object().filter(|it| it.contains_key("_id"))?.clone();
-        hit.retain(|name, _| !BREAK_NO_TIE.contains(&name.as_str()));
-        Some(hit)
-    };
-    match value {
-        Value::Array(items) => {
-            let mut items = Vec::from_iter(items.iter().map(with_ties_in_order));
-            let tie = |a: &Value, b: &Value| {
-                tie_breakers(a).is_some_and(|first| Some(first) == tie_breakers(b))
-            };
-            items.chunk_by_mut(tie).for_each(|tied| tied.sort_by_cached_key(Value::to_string));
-            items.into()
-        }
-        Value::Object(members) => {
-            members.iter().map(|(name, it)| (name, with_ties_in_order(it))).collect()
-        }
-        _ => value.clone(),
-    }
 }
 
 fn call(function: &str, table: &str, body: &str) -> String {
@@ -133,17 +107,4 @@ fn call(function: &str, table: &str, body: &str) -> String {
 
 fn excerpt(statements: &str) -> String {
     statements.chars().take(300).collect()
-}
-
-#[test]
-fn only_hits_that_tie_may_come_in_either_order() {
-    use serde_json::json;
-    let may_swap = |a: Value, b: Value| {
-        let [first, second] = [[&a, &b], [&b, &a]].map(|hits| json!({"hits": {"hits": hits}}));
-        expect_same_answer(&first, &second).is_ok()
-    };
-    assert!(may_swap(json!({"_id": "1", "inner_hits": 1}), json!({"_id": "1", "inner_hits": 2})));
-    assert!(!may_swap(json!({"_id": "1", "inner_hits": 1}), json!({"_id": "2", "inner_hits": 2})));
-    assert!(!may_swap(json!({"_id": "1", "_source": 1}), json!({"_id": "1", "_source": 2})));
-    assert!(!may_swap(json!({"key": 1}), json!({"key": 2})));
 }

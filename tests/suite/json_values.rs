@@ -4,8 +4,6 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Options, Sql};
 
-use crate::postgres::assert_fails;
-
 const ROWS: &str = r#"
     (1, '{"year": "1999", "day": "04/03/2027", "size": 7.5, "price": 3.3000000000000003, "ratio": "0.5",
           "sold": "True", "tag": 12, "note": "oak", "at": "1,2", "parts": [{"count": "2.9"}]}', '[1, -2.5]'),
@@ -164,24 +162,19 @@ fn the_stand_in_reads_values_as_opensearch_does_and_lists_nothing_hidden() -> Re
         "CREATE TABLE plain (id bigint PRIMARY KEY, _ignored text, place text);
          INSERT INTO plain VALUES (1, 'own', 'nowhere')",
     )?;
-    for (name, kind, expected) in [
-        ("place", "keyword", Some("")),
-        ("place", "geo_point", None),
-        ("_ignored", "keyword", Some("1")),
+    for (name, kind, term, expected) in [
+        ("place", "keyword", "place", ""),
+        ("place", "geo_point", "place", "1"),
+        ("_ignored", "keyword", "own", "1"),
     ] {
         create_index(
             &cluster,
             "plain",
             &json!({"mappings": {"properties": {name: {"type": kind}}}}),
         )?;
-        for query in
-            [json!({"exists": {"field": "_ignored"}}), json!({"term": {"_ignored": "own"}})]
+        for query in [json!({"exists": {"field": "_ignored"}}), json!({"term": {"_ignored": term}})]
         {
-            let response = sql.search("plain", &json!({"query": query}).to_string());
-            match expected {
-                Some(expected) => assert_eq!(ids(&response?), expected),
-                None => assert_fails(response, "22023", "[_ignored]"),
-            }
+            assert_eq!(ids(&sql.search("plain", &json!({"query": query}).to_string())?), expected);
         }
         sql.run("SELECT snapdex.drop_index('plain')")?;
     }

@@ -23,6 +23,7 @@ mod expansions;
 mod front_ends;
 mod full_disks;
 mod hedging;
+mod hidden_members;
 mod hits;
 mod hostile;
 mod hosts;

@@ -76,7 +76,9 @@ fn keeps_what_is_left_out(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     assert_eq!(found(cluster, "name")?, (json!(2), json!({"name": "walkers", "town": "Ely"})));
     assert_eq!(cluster.http(0).get("/team/_count")?.ok()?["count"], 1);
 
-    rebuild(cluster, &json!({"mappings": {"_source": {"excludes": ["town"]}}}))?;
+    let excluding = |name: &str| json!({"mappings": {"_source": {"excludes": [name]}}});
+    expect_state(rebuild(cluster, &excluding("twon")), "22023")?;
+    rebuild(cluster, &excluding("town"))?;
     mappings["properties"]["id"] = json!({"type": "long"});
     rebuild(cluster, &json!({"mappings": mappings}))?;
     assert_eq!(found(cluster, "name")?, (json!(2), json!({"name": "walkers", "id": 1})));

@@ -165,3 +165,34 @@ fn an_inferred_keyword_has_texts_of_any_length() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_key_or_an_address_may_be_spelt_as_sql_takes_it() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE EXTENSION citext")?;
+    let mappings = json!({"collation": "C", "properties": {"k": {"type": "keyword"}}});
+    for (table, kind, stored, spelt) in [
+        ("a", "char(8)", "AB1", "AB1     "),
+        ("b", "inet", "10.0.0.1", "10.0.0.1/32"),
+        ("c", "inet", "10.0.0.1", "010.000.000.001"),
+        ("d", "cidr", "192.168.1.0/24", "192.168.1/24"),
+        ("e", "citext", "Ann@x", "ann@X"),
+    ] {
+        sql.run(&format!(
+            "CREATE TABLE {table} (k {kind} PRIMARY KEY); INSERT INTO {table} VALUES ('{stored}');
+             SELECT snapdex.create_index('{table}', '{}')",
+            json!({"mappings": mappings})
+        ))?;
+        assert_eq!(sql.value(&format!("SELECT count(*) FROM {table} WHERE k = '{spelt}'"))?, "1");
+        for query in [
+            json!({"ids": {"values": [spelt]}}),
+            json!({"query_string": {"query": format!("_id:\"{spelt}\"")}}),
+            json!({"term": {"k": spelt}}),
+        ] {
+            let response = sql.search(table, &json!({"query": query}).to_string())?;
+            assert_eq!(ids(&response), [stored], "{query}");
+        }
+    }
+    Ok(())
+}

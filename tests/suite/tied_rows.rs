@@ -101,3 +101,49 @@ fn knn_gives_at_most_k_hits_although_a_key_is_seen_twice() -> Result<()> {
     assert_fails(ids(&mut writer, knn(4)), "22023", "raise it by one");
     Ok(())
 }
+
+/// Each key's two rows differ only in `attrs`, which one key has in each order. No hit shows that.
+#[test]
+fn rows_with_one_key_have_one_order_whatever_their_hits_differ_in() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut writer = cluster.sql()?;
+    let fields = json!({"n": {"type": "long"}, "a": {"type": "text"}, "b": {"type": "text"},
+        "kids": {"type": "nested", "properties": {"n": {"type": "long"}}}});
+    let index = json!({"mappings": {"properties": {"attrs": {"properties": fields}}}});
+    writer.run(&format!(
+        "CREATE TABLE t (id bigint PRIMARY KEY, attrs json); SELECT snapdex.create_index('t', '{index}')"
+    ))?;
+    let pairs = [
+        [json!({"n": 1}), json!({"n": "many"})],
+        [json!({"a": "lamp"}), json!({"b": "lamp"})],
+        [json!({"kids": [{"n": 1}]}), json!({"kids": [{"n": 1}, {"n": 2}]})],
+        [json!({"kids": [{"n": 1}]}), json!({"kids": [{"n": 2}]})],
+    ];
+    let insert = |side: usize| {
+        let rows = (0..8).map(|id| format!("({id}, '{}')", pairs[id / 2][(id + side) % 2]));
+        format!("INSERT INTO t VALUES {}", Vec::from_iter(rows).join(", "))
+    };
+    writer.run(&insert(0))?;
+    writer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")?;
+    cluster.sql()?.run("DELETE FROM t")?;
+    writer.run(&insert(1))?;
+
+    let kids = json!({"path": "attrs.kids", "query": {"match_all": {}}, "score_mode": "none",
+        "inner_hits": {"_source": false, "sort": "attrs.kids.n"}});
+    let should =
+        json!([{"match": {"attrs.a": "lamp"}}, {"match": {"attrs.b": "lamp"}}, {"nested": kids}]);
+    let mut body = json!({"query": {"bool": {"must": {"match_all": {}}, "should": should}},
+        "sort": "_id", "_source": false, "explain": true, "size": 1});
+    let mut hits = Vec::new();
+    for from in 0..16 {
+        body["from"] = from.into();
+        let mut hit = writer.checked_search("t", &body.to_string())?["hits"]["hits"][0].take();
+        (hit["_id"], hit["sort"]) = Default::default();
+        hits.push(hit.to_string().replace(&format!(r#""_id":"{}""#, from / 2), ""));
+    }
+    for of_pair in hits.chunks(4) {
+        assert_ne!(of_pair[0], of_pair[1]);
+        assert_eq!(of_pair[..2], of_pair[2..]);
+    }
+    Ok(())
+}

@@ -22,6 +22,8 @@ class SearchQuerySet(models.QuerySet[Model]):
 
     def ranked(self, query: Json, start: int = 0, size: int = 20) -> Self:
         """A page of the best matches, best first. It searches twice, at one snapshot."""
+        if self.query.has_filters():
+            raise TypeError("the index chooses the page, so put the filter in the query")
         keys = self._keys({"query": query, "from": start, "size": size})
         in_order = Func(keys, template="ARRAY%(expressions)s")
         rank = Func(

@@ -56,6 +56,10 @@ class QuerySetTests(TestCase):
         self.assertEqual([it.title for it in Product.objects.ranked(query, size=3)], titles)
         self.assertEqual([it.title for it in Product.objects.ranked(query, 1, 2)], titles[1:])
 
+    def test_does_not_page_before_it_filters(self) -> None:
+        with self.assertRaises(TypeError):
+            Product.objects.matching(self.lamps).filter(price__lt=20).ranked(self.lamps)
+
     def test_updates_every_match(self) -> None:
         self.assertEqual(Product.objects.matching(self.lamps).update(price=F("price") + 500), 32)
         self.assertEqual(Product.objects.get(price__lt=500).title, "Oak desk")

@@ -33,7 +33,7 @@ use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
     self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction, wal,
 };
-use crate::projection::{Projection, infer_mapping};
+use crate::projection::{Projection, expect_known_exclusions, infer_mapping};
 use crate::waiver::Waiver;
 use crate::wal_record::WalRecord;
 use crate::wire::Call;
@@ -43,6 +43,7 @@ pub fn create(name: &str, body: &str) {
     connection::await_epoch().or_raise();
     let table = lock_for_build(id, name, |table| {
         expect_no_index(table);
+        expect_known_exclusions(table, body).or_raise();
         describe(table, &infer_mapping(table, body).or_raise().body).1
     });
     build(&table, &announce(infer_mapping(&table, body).or_raise()), None, None);
@@ -83,6 +84,7 @@ fn checked_body(table: &Table, saved: SavedIndex) -> String {
 /// The body for a build that is `given` one, which may leave the fields as they are.
 fn merged_body(table: &Table, saved: SavedIndex, given: &str) -> InferredBody {
     let MergedBody { body, keeps_fields } = merge_bodies(&saved.body, given).or_raise();
+    expect_known_exclusions(table, given).or_raise();
     if !keeps_fields {
         return infer_mapping(table, &body).or_raise();
     }

@@ -1,8 +1,8 @@
-"""`ids` finds nothing for a char(n), inet or citext key that is spelt as SQL gives it, so a DELETE removes the rows to keep.
+"""`ids` finds nothing for an unmapped char(n), inet or citext key that is spelt as SQL gives it, so a DELETE removes the rows to keep.
 
 Steps: a table of three rows for each type of key. The application names two rows to keep, and deletes the others by
 snapdex.hits with `must_not: ids`. It spells a char(8) as the driver has just returned it, an inet as `key::text` gives it, and
-a citext in lower case. SQL's `=` and a `term` on the key's field find all of those. (CONTROL=1 sends each hit's own `_id`.)
+a citext in lower case. SQL's `=` finds all of those, and so does `ids` if the key's column is mapped. (CONTROL=1 sends each hit's own `_id`.)
 Expected: one row is deleted, or the search is refused.
 Got: all three are deleted, with no error.
 """
@@ -17,7 +17,7 @@ KEYS = {
     "inet": (["10.0.0.1", "10.0.0.2", "10.0.0.3"], "k::text"),
     "citext": (["Ann@x", "Bob@x", "Cy@x"], "lower(k::text)"),
 }
-INDEX = {"settings": {"number_of_replicas": 0}, "mappings": {"collation": "C", "properties": {"k": {"type": "keyword"}}}}
+INDEX = {"settings": {"number_of_replicas": 0}, "mappings": {"collation": "C", "properties": {}}}
 
 
 def check(c):

@@ -309,6 +309,22 @@ fn row_level_security_keeps_a_key_out_unless_it_may_bypass_that() -> Result<()> 
     Ok(())
 }
 
+#[test]
+fn the_metrics_count_a_row_secured_tables_rows_only_for_the_admin() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    create_notes(&cluster, "mixed", 1)?;
+    let admin = cluster.http(0);
+    let stranger = admin.with_headers(&[]);
+    let counts = |client: &Http| {
+        anyhow::Ok(client.get("/metrics")?.text.contains(r#"live_versions{index="mixed""#))
+    };
+    wait_for("the count", || counts(&stranger)?.then_some(()).context("there is none"))?;
+    cluster.sql()?.run("ALTER TABLE mixed ENABLE ROW LEVEL SECURITY")?;
+    wait_for("no count", || (!counts(&stranger)?).then_some(()).context("it is shown"))?;
+    assert!(counts(&admin)?);
+    Ok(())
+}
+
 /// The first answer that says whether the key is good.
 pub(super) fn verdict(client: &Http) -> Result<u16> {
     wait_for("a verdict", || {

@@ -27,6 +27,7 @@ mod metrics;
 mod node;
 mod placement;
 mod problem_diagnosis;
+mod public_indexes;
 mod raft_group_helpers;
 mod scoped_keys;
 mod search;

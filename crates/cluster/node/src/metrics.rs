@@ -12,7 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use snapdex_mvcc::FeedBatch;
+use snapdex_mvcc::{FeedBatch, Generation};
 use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{
@@ -23,12 +23,15 @@ use snapdex_schema::Error;
 use snapdex_search::CacheStatistics;
 use snapdex_segment::{BlockCache, BlockCacheStats};
 
+use crate::public_indexes::PublicIndexes;
+
 type Labels = Vec<(&'static str, String)>;
 
 /// The node's running counts.
 pub struct Metrics {
     pub searches: SearchCounts,
     pub search_stages: SearchStageTimings,
+    pub public_indexes: PublicIndexes,
     /// The memory that searches hold, by what it is for. It is read when the metrics are.
     memory: Family<[(&'static str, &'static str); 1], Gauge>,
     pub restarts: Counter,
@@ -126,6 +129,7 @@ impl Metrics {
         Metrics {
             searches: SearchCounts { outcomes: Family::default(), seconds: latency_histogram() },
             search_stages: SearchStageTimings::new(),
+            public_indexes: PublicIndexes::default(),
             memory: Family::default(),
             restarts: Counter::default(),
             hedges: Counter::default(),
@@ -152,11 +156,13 @@ impl Metrics {
         self.feed_bytes.inc_by(postcard::experimental::serialized_size(batch).unwrap_or(0) as u64);
     }
 
-    /// The counts, and the present figures of `replicas`.
+    /// The counts, and the present figures of `replicas`. Those that tell how many rows a generation has
+    /// are left out unless `shows_rows` allows them.
     pub fn registry(
         &self,
         map: &ClusterMap,
         replicas: &[ReplicaReport],
+        shows_rows: impl Fn(Generation) -> bool,
         cleanup: &CleanupStatus,
         caches: CacheStatistics,
         disk: &DiskReport,
@@ -189,7 +195,11 @@ impl Metrics {
 
         let mut each_replica = |name, help, figure: fn(&ReplicaReport) -> u64| {
             let family = Family::<Labels, Gauge>::default();
-            for replica in replicas {
+            let tells_no_count =
+                matches!(name, "position" | "leading" | "horizon" | "orphaned_side_records");
+            for replica in
+                replicas.iter().filter(|it| tells_no_count || shows_rows(it.shard.generation))
+            {
                 let Some(routing) = map.routings.get(&replica.shard.generation) else { continue };
                 let index = label(&routing.definition.name);
                 let labels = vec![("index", index), ("shard", replica.shard.to_string())];

@@ -22,12 +22,14 @@ use crate::limits::{MAX_HIT_PAGE, MAX_RESULT_WINDOW};
 use crate::options::{finite, list, text};
 
 const MEMBER: &str = "hit_page";
+/// It tells the parser to leave out what a query adds to its hits: names and inner hits.
+pub(crate) const KEYS_ONLY_MEMBER: &str = "keys_and_scores_only";
 const MIN_PAGE: usize = 100;
 /// Pages grow until their responses have about this size.
 const PAGE_BYTES: usize = 8 << 20;
 /// The members that add to a response, and change no hit's key, score or place.
 const UNUSED: &str = "highlight fields docvalue_fields stored_fields explain version \
-    seq_no_primary_term profile";
+    seq_no_primary_term profile rest_total_hits_as_int";
 /// The members that `search_after` cannot go on from.
 const UNPAGED: [&str; 1] = ["collapse"];
 
@@ -64,8 +66,21 @@ pub struct HitPageReply {
 }
 
 #[derive(Deserialize)]
-struct JsonWithHits<T> {
-    hits: T,
+struct JsonResponse<'a> {
+    #[serde(borrow)]
+    hits: JsonHits<'a>,
+}
+
+#[derive(Deserialize)]
+struct JsonHits<'a> {
+    total: JsonTotal,
+    #[serde(borrow)]
+    hits: Vec<JsonHit<'a>>,
+}
+
+#[derive(Deserialize)]
+struct JsonTotal {
+    value: u64,
 }
 
 #[derive(Deserialize)]
@@ -127,6 +142,7 @@ impl Body {
         let mut body = self.for_later_pages();
         body.members.retain(|name, _| name != MEMBER && !UNUSED.split(' ').any(|it| it == name));
         body.members.extend([("_source".into(), false.into()), ("from".into(), 0.into())]);
+        body.members.insert(KEYS_ONLY_MEMBER.into(), true.into());
         if let Some(Value::Object(collapse)) = body.members.get_mut("collapse") {
             collapse.remove("inner_hits");
         }
@@ -178,9 +194,14 @@ impl HitPage {
 
     /// The JSON of the [`HitPageReply`], given the response to [`HitPage::search`].
     pub fn reply(&self, response: &str) -> Result<String> {
-        let parsed: JsonWithHits<JsonWithHits<Vec<JsonHit>>> = serde_json::from_str(response)
+        let parsed: JsonResponse = serde_json::from_str(response)
             .map_err(|_| ErrorKind::Unavailable.because("a node sent a malformed page"))?;
-        let mut hits = parsed.hits.hits;
+        let JsonHits { total, mut hits } = parsed.hits;
+        // A `hybrid` with no depth has fused only a page of each query. With `collapse`, that need not
+        // fill the page.
+        if total.value.min(self.place.wanted()) > self.place.size() as u64 {
+            self.body.expect_fixed_depth()?;
+        }
         let has_more = hits.len() == self.place.size() && (hits.len() as u64) < self.place.wanted();
         let next = has_more.then(|| self.place_after(&mut hits, response.len())).transpose()?;
 
@@ -290,7 +311,8 @@ mod tests {
                 let sort = after.map(|_| json!([1.0, key.to_string()]));
                 json!({"_id": key.to_string(), "_score": 1.0, "sort": sort})
             });
-            let response = json!({"hits": {"hits": Value::from_iter(hits)}}).to_string();
+            let hits = json!({"total": {"value": keys.len()}, "hits": Value::from_iter(hits)});
+            let response = json!({"hits": hits}).to_string();
             let reply: HitPageReply =
                 serde_json::from_str(&page.reply(&response).unwrap()).unwrap();
             found.extend(reply.keys.iter().map(|key| key.parse::<u64>().unwrap()));
@@ -316,6 +338,28 @@ mod tests {
         };
         assert!(!shrinks(json!({"queries": []})));
         assert!(shrinks(json!({"queries": [], "pagination_depth": 500})));
+    }
+
+    #[test]
+    fn a_hybrid_is_not_cut_off_at_a_depth_that_nobody_chose() {
+        let is_answered = |mut body: Value, total: u64| {
+            body["query"] = json!({"hybrid": {}});
+            let body = Body::parse(&body.to_string()).unwrap().for_hit_page("").unwrap();
+            let response = json!({"hits": {"total": {"value": total}, "hits": []}});
+            HitPage::of(&body, 0).unwrap().unwrap().reply(&response.to_string()).is_ok()
+        };
+        assert!(is_answered(json!({}), 10_000));
+        assert!(!is_answered(json!({}), 10_001));
+        assert!(is_answered(json!({"size": 20}), 10_001));
+    }
+
+    #[test]
+    fn a_page_has_no_names_of_queries() {
+        let body = Body::parse(r#"{"query": {"match_all": {"_name": "all"}}}"#).unwrap();
+        let page = HitPage::of(&body.for_hit_page("").unwrap(), 0).unwrap().unwrap();
+        let mapping = crate::parse_definition("t", &[], &[], "{}").unwrap().mapping;
+        let request = crate::Request::parse(&page.search().unwrap(), &mapping, 0).unwrap();
+        assert!(request.named_queries.is_empty());
     }
 
     #[test]

@@ -43,8 +43,8 @@ pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
 pub use definition::{
     AlteredBody, InferredBody, MergedBody, alter_body, body_json, check_definition,
-    index_name_setting, infer_mapping, mapping_json, merge_bodies, parse_definition, rename_column,
-    widen_fields,
+    expect_known_exclusions, index_name_setting, infer_mapping, mapping_json, merge_bodies,
+    parse_definition, rename_column, widen_fields,
 };
 pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::Format;

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde_json::Value as Json;
-use snapdex_schema::{Column, ColumnId, ColumnType, Result, Value, json, print_decimal};
+use snapdex_schema::{Column, ColumnId, ColumnType, Mapping, Result, Value, json, print_decimal};
 
 use crate::iso_8601;
 use crate::limits::MAX_SOURCE_NAMES;
@@ -28,6 +28,8 @@ pub struct SourceColumn {
 pub(crate) struct SourceFilter {
     includes: Vec<String>,
     excludes: Vec<String>,
+    /// Whether some of the exclusions are the mapping's, which no depth may get round.
+    has_hidden_members: bool,
 }
 
 /// Whether `path` names something inside the object called `name`.
@@ -82,7 +84,21 @@ impl SourceColumn {
 impl SourceFilter {
     pub fn new(includes: &[&str], excludes: &[&str]) -> Self {
         let owned = |patterns: &[&str]| patterns.iter().map(|&it| it.to_owned()).collect();
-        SourceFilter { includes: owned(includes), excludes: owned(excludes) }
+        SourceFilter {
+            includes: owned(includes),
+            excludes: owned(excludes),
+            has_hidden_members: false,
+        }
+    }
+
+    /// The same, less the members that a mapping hides.
+    pub fn within(mut self, mapping: &Mapping) -> Self {
+        for pattern in mapping.hidden_members() {
+            // The second is for a member whose own name has dots.
+            self.excludes.extend([pattern.to_owned(), format!("{pattern}.*")]);
+            self.has_hidden_members = true;
+        }
+        self
     }
 
     /// The column, if any of it may be wanted.
@@ -131,7 +147,7 @@ impl SourceFilter {
             return is_included.then_some(value.into());
         }
         if depth == MAX_FILTERED_DEPTH {
-            return Some(value.into());
+            return (!self.has_hidden_members).then_some(value.into());
         }
         let wanted = |path: &str, child| self.wanted(path, child, is_included, depth + 1);
         let kept = Vec::from_iter(json::children(value).filter_map(|(name, child)| {

@@ -181,7 +181,8 @@ impl<'a> Document<'a> {
             return self.ignored();
         }
         if field.kind == FieldType::Source {
-            let json = field.origins.first().and_then(|origin| self.source_json(origin));
+            let origin = field.origins.first().filter(|_| !field.is_hidden_member());
+            let json = origin.and_then(|origin| self.source_json(origin));
             return json.map_or(FieldValues::None, FieldValues::Text);
         }
         if let FieldType::Vector(_) = field.kind {

@@ -230,6 +230,16 @@ impl Field {
         }
     }
 
+    /// A field that holds nothing, and says that `_source` leaves out the members at this origin.
+    pub fn hidden_member(pattern: &str, origin: Origin) -> Field {
+        assert!(!origin.path.is_empty(), "a whole column is not a member");
+        Field { origins: vec![origin], ..Field::new(pattern, FieldType::Source) }
+    }
+
+    pub(crate) fn is_hidden_member(&self) -> bool {
+        self.kind == FieldType::Source && self.origins.iter().any(|it| !it.path.is_empty())
+    }
+
     /// Whether any of its values come from a `json` or `jsonb` column.
     pub(crate) fn reads_json(&self, columns: &[Column]) -> bool {
         self.origins

@@ -11,6 +11,7 @@
 //!
 //! The bytes are valid UTF-8, so segments and searches treat a packed key as they do a text.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -135,16 +136,25 @@ impl PrimaryKey {
     /// The key with this `_id`. An `_id` is text, so `07` is not the key 7. But a uuid may be spelt
     /// as SQL takes it, and an array may have spaces or bare numbers, as JSON encoders write it.
     pub fn parse(&self, id: &str) -> Option<Key> {
-        if let [(_, kind)] = self.columns.as_slice() {
-            return Key::of_columns([(*kind, kind.read(id)?)]);
+        self.parse_with(id, |_, text| text.into())
+    }
+
+    /// The same, with each column's text as `respell` gives it for the column's name.
+    pub(crate) fn parse_with(
+        &self,
+        id: &str,
+        respell: impl for<'a> Fn(&str, &'a str) -> Cow<'a, str>,
+    ) -> Option<Key> {
+        if let [(name, kind)] = self.columns.as_slice() {
+            return Key::of_columns([(*kind, kind.read(&respell(name, id))?)]);
         }
         let parts: Vec<serde_json::Value> = serde_json::from_str(id).ok()?;
         if parts.len() != self.columns.len() {
             return None;
         }
-        let read = |(&(_, kind), part): (&(String, KeyType), &serde_json::Value)| {
+        let read = |((name, kind), part): (&(String, KeyType), &serde_json::Value)| {
             let text = part.as_str().or(part.as_number().map(|number| number.as_str()))?;
-            Some((kind, kind.read(text)?))
+            Some((*kind, kind.read(&respell(name, text))?))
         };
         Key::of_columns(self.columns.iter().zip(&parts).map(read).collect::<Option<Vec<_>>>()?)
     }

@@ -141,6 +141,22 @@ impl Mapping {
         self.iter().find(|(_, field)| is_it(field)).map(|(id, _)| id)
     }
 
+    /// The patterns for the members of JSON columns that `_source` never shows, such as `attrs.cost`.
+    pub fn hidden_members(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().filter(|it| it.is_hidden_member()).map(|it| it.name.as_str())
+    }
+
+    /// The key that a request means by this `_id`. A `char(n)` or an address may be spelt as SQL takes
+    /// it if its column is mapped, since only then is its type known.
+    pub fn parse_key(&self, id: &str) -> Option<Key> {
+        use ColumnType::{Char, Cidr, Inet};
+        self.key.parse_with(id, |name, text| {
+            let is_it = |it: &&Column| matches!(it.kind, Char | Inet | Cidr) && it.name == name;
+            let column = self.columns.iter().find(is_it);
+            column.map_or(text.into(), |it| it.kind.canonical(text.into()).into())
+        })
+    }
+
     /// The field that a column is read back from. There is one if the mapping has `_source`.
     pub fn source_field(&self, column: ColumnId) -> Option<FieldId> {
         let is_it = |field: &Field| field.is_source && field.whole_column() == Some(column);

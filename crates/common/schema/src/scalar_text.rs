@@ -114,7 +114,7 @@ pub(crate) fn read_uuid(text: &str) -> Option<u128> {
 /// An address as PostgreSQL prints it. Only a `cidr` shows a mask that covers all of it.
 pub(crate) fn respell_address(text: &str, is_cidr: bool) -> Option<String> {
     let (host, bits) = text.split_once('/').map_or((text, None), |(host, bits)| (host, Some(bits)));
-    let address: IpAddr = host.parse().ok()?;
+    let address = host.parse().ok().or_else(|| read_loose_ipv4(host, bits))?;
     let all_bits = if address.is_ipv4() { 32 } else { 128 };
     let bits = bits.map_or(Ok(all_bits), str::parse::<u8>).ok()?;
     let host = match address {
@@ -125,6 +125,15 @@ pub(crate) fn respell_address(text: &str, is_cidr: bool) -> Option<String> {
         _ => address.to_string(),
     };
     Some(if bits == all_bits && !is_cidr { host } else { format!("{host}/{bits}") })
+}
+
+/// PostgreSQL takes decimal octets with leading zeros, and needs none beyond those that the mask covers.
+fn read_loose_ipv4(host: &str, bits: Option<&str>) -> Option<IpAddr> {
+    let given = host.split('.').map(|octet| octet.parse().ok()).collect::<Option<Vec<u8>>>()?;
+    let needed = bits.map_or(Ok(32), str::parse::<usize>).ok()? / 8;
+    let mut octets = [0; 4];
+    octets.get_mut(..given.len())?.copy_from_slice(&given);
+    (given.len() >= needed).then(|| octets.into())
 }
 
 pub(crate) fn print_uuid(uuid: u128) -> String {

@@ -142,6 +142,26 @@ pub(crate) struct Hit<Nested = Vec<ChildHits>> {
     pub nested: Nested,
 }
 
+impl<Nested> Hit<Nested> {
+    /// All that it shows but its children, in the order in which that breaks ties.
+    fn rank(&self, has_score: bool) -> impl Ord {
+        let Hit { ordered_key, source, group, matched_queries, fetched, ignored, .. } = self;
+        let score = has_score.then_some(self.score.to_bits());
+        (ordered_key, source, score, group, matched_queries, fetched, ignored, &self.explanation)
+    }
+}
+
+impl Hit {
+    /// All that its `inner_hits` show.
+    fn rank_by_children<'a>(&'a self, request: &'a Request) -> impl Ord {
+        Vec::from_iter(self.nested.iter().zip(&request.nested_hits).map(|(children, of)| {
+            let has_scores = of.request.needs_scores();
+            let each = children.best.iter().map(|it| (it.nested.0, it.rank(has_scores)));
+            (children.total, children.max_score.map(f32::to_bits), Vec::from_iter(each))
+        }))
+    }
+}
+
 /// The best children of one hit.
 pub(crate) type ChildHits = TopHits<ChildOffset>;
 
@@ -360,13 +380,11 @@ impl TopHits {
         let mut best: Vec<_> = leaves.into_iter().flat_map(|leaf| leaf.best).collect();
         // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
         // answer.
-        fn rank(hit: &Hit, has_score: bool) -> impl Ord {
-            let Hit { ordered_key, source, score, group, matched_queries, fetched, .. } = hit;
-            let score = has_score.then_some(score.to_bits());
-            (ordered_key, source, score, group, matched_queries, fetched)
-        }
         let has_scores = request.needs_scores();
-        best.sort_unstable_by(|a, b| rank(a, has_scores).cmp(&rank(b, has_scores)));
+        best.sort_unstable_by(|a, b| {
+            let order = a.rank(has_scores).cmp(&b.rank(has_scores));
+            order.then_with(|| a.rank_by_children(request).cmp(&b.rank_by_children(request)))
+        });
         if request.collapse.is_some() {
             let mut seen = foldhash::HashSet::default();
             best.retain(|hit| seen.insert(hit.group.clone()));

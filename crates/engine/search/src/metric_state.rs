@@ -49,6 +49,20 @@ impl MetricValue {
 }
 
 impl MetricState {
+    /// About how much memory a state takes. A sum of doubles has a digit for each power of two down to
+    /// the least double, and a sum of their squares twice as many.
+    pub fn usual_bytes(kind: MetricKind, field: FieldType) -> usize {
+        const DOUBLE_SUM_BYTES: usize = (DOUBLE_SHIFT as usize + 256) / 8;
+        let sums = match kind {
+            _ if !field.is_double() => 0,
+            MetricKind::Sum | MetricKind::Avg | MetricKind::Stats => 1,
+            MetricKind::ExtendedStats { .. } | MetricKind::Spread(_) => 3,
+            MetricKind::Min | MetricKind::Max | MetricKind::Percentile(_) => 0,
+            MetricKind::ValueCount | MetricKind::Cardinality => 0,
+        };
+        size_of::<MetricState>() + sums * DOUBLE_SUM_BYTES
+    }
+
     pub fn add(&mut self, other: MetricState) {
         self.count = self.count.saturating_add(other.count);
         let extremes = self.extremes.into_iter().chain(other.extremes);

@@ -10,7 +10,7 @@ use snapdex_query::widen_fields;
 use snapdex_relay::collation::{self, BYTEWISE};
 use snapdex_relay::column_marks::other_key_error;
 use snapdex_relay::definition::{IndexName, Naming, StoredDefinition};
-use snapdex_relay::projection::{Projection, infer_mapping};
+use snapdex_relay::projection::{Projection, expect_known_exclusions, infer_mapping};
 use snapdex_relay::sql_type::{built_in, of_extension};
 use snapdex_relay::table::{Attribute, TableColumns};
 use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition};
@@ -94,6 +94,8 @@ impl Layout {
         if stored.is_partial {
             let amendments = Amendments::read(session, row.table).await?;
             table.merge(&amendments, &mut stored, index.get(2))?;
+        } else if !stored.is_accepted && stored.origin == table.origin {
+            expect_known_exclusions(&table.as_defined(&stored)?, &stored.body)?;
         }
         let then = table.as_defined(&stored)?;
         // A new body must fit as it is.

@@ -1,6 +1,7 @@
 //! The total, and the page of hits.
 
 use snapdex_highlight::Highlighter;
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
@@ -66,40 +67,46 @@ impl HitCollector {
         self.best.extend(other.best);
     }
 
+    /// Keeps the hits up to the end of the page, and any that may yet take the place of one of them.
     fn trim(&mut self, request: &Request, mapping: &Mapping) {
-        // Only a snapshot that sees one key twice gets as far as comparing `_source`.
-        let source = |hit: &Hit| hit.source(request, mapping).map(|s| s.to_string());
-        let matched = |hit: &Hit| matched_queries(request, &Document::new(mapping, &hit.row));
-        let fetched = |hit: &Hit| hit.columns(&request.fetched, mapping).to_string();
-        let score = |hit: &Hit| if request.needs_scores() { hit.score } else { 0.0 };
+        self.best.sort_by(|a, b| a.compare(b, request, mapping));
+        let mut groups = BTreeSet::new();
+        let mut places = 0;
+        let mut is_kept = Vec::new();
+        for tied in self.best.chunk_by(|a, b| a.compare(b, request, mapping).is_eq()) {
+            let is_first = tied[0].group.as_ref().is_none_or(|group| groups.insert(group));
+            is_kept.extend(tied.iter().map(|_| is_first && places < request.from + request.size));
+            places += if tied[0].group.is_some() { is_first.into() } else { tied.len() };
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.best.retain(|_| is_kept.next() == Some(true));
+    }
+
+    /// `last_resort` orders the rows of one key that tie on all else.
+    fn page<K: Ord>(
+        mut self,
+        request: &Request,
+        mapping: &Mapping,
+        last_resort: impl Fn(&Hit) -> K,
+    ) -> Vec<Hit> {
         self.best.sort_by(|a, b| {
-            (&a.rank, &a.row.key)
-                .cmp(&(&b.rank, &b.row.key))
-                .then_with(|| source(a).cmp(&source(b)))
-                .then_with(|| score(a).total_cmp(&score(b)))
-                .then_with(|| a.group.cmp(&b.group))
-                .then_with(|| matched(a).cmp(&matched(b)))
-                .then_with(|| fetched(a).cmp(&fetched(b)))
+            a.compare(b, request, mapping).then_with(|| last_resort(a).cmp(&last_resort(b)))
         });
         let mut groups = BTreeSet::new();
         self.best.retain(|hit| hit.group.clone().is_none_or(|group| groups.insert(group)));
-        self.best.truncate(request.from + request.size);
-    }
-
-    fn page(mut self, request: &Request, mapping: &Mapping) -> Vec<Hit> {
-        self.trim(request, mapping);
-        self.best.into_iter().skip(request.from).collect()
+        self.best.into_iter().skip(request.from).take(request.size).collect()
     }
 
     pub fn into_ranking(self, request: &Request, mapping: &Mapping) -> Ranking {
         let total = self.total;
-        let hits = self.page(request, mapping).into_iter().map(|hit| (hit.row.key, hit.score));
+        let hits =
+            self.page(request, mapping, |_| ()).into_iter().map(|hit| (hit.row.key, hit.score));
         Ranking { hits: hits.collect(), total }
     }
 
     /// The group of each hit on the page.
     pub fn groups(&self, request: &Request, mapping: &Mapping) -> Vec<OrderedValue> {
-        self.clone().page(request, mapping).into_iter().flat_map(|hit| hit.group).collect()
+        self.clone().page(request, mapping, |_| ()).into_iter().flat_map(|hit| hit.group).collect()
     }
 }
 
@@ -126,37 +133,50 @@ impl HitPrinter<'_> {
         inner_hits: &[JsonObject],
     ) -> JsonObject {
         let summary = self.summary(hits.total, hits.max_score, request);
-        let page = hits.page(request, self.mapping).into_iter().enumerate().map(|(place, hit)| {
-            let document = Document::new(self.mapping, &hit.row);
-            let source = hit.source(request, self.mapping);
-            let fetched = hit.columns(&request.fetched, self.mapping).to_string();
-            let mut inner = None;
-            for (of, searched) in self.search.nested_hits.iter().zip(&self.searched.nested_hits) {
-                let children = self.of_children(&document, of, &searched.request.query);
-                inner = Some(JsonObject::with(
-                    inner.unwrap_or_default(),
-                    &of.name,
-                    JsonObject::default().with("hits", children),
-                ));
-            }
-            let inner = inner
-                .into_iter()
-                .chain(inner_hits.get(place).cloned())
-                .reduce(JsonObject::followed_by);
-            hit.print(request, &document, source, self.index_name)
-                .with_some("highlight", self.highlight(request, &self.searched.query, &fetched))
-                .with_some("matched_queries", print_matched_queries(request, &document))
-                .with_some(
-                    "_explanation",
-                    request.explain.then(|| self.explanation(&document, query)),
-                )
-                .with_some("inner_hits", inner)
-        });
+        let last_resort = |hit: &Hit| {
+            let row = Document::new(self.mapping, &hit.row);
+            let children = self.search.nested_hits.iter().map(|of| self.rank_by_children(&row, of));
+            let explanation = request.explain.then(|| self.explanation(&row, query));
+            (print_ignored(request, &row), explanation, Vec::from_iter(children))
+        };
+        let page = hits.page(request, self.mapping, last_resort).into_iter().enumerate().map(
+            |(place, hit)| {
+                let document = Document::new(self.mapping, &hit.row);
+                let source = hit.source(request, self.mapping);
+                let fetched = hit.columns(&request.fetched, self.mapping).to_string();
+                let mut inner = None;
+                for (of, searched) in self.search.nested_hits.iter().zip(&self.searched.nested_hits)
+                {
+                    let children = self.of_children(&document, of, &searched.request.query);
+                    inner = Some(JsonObject::with(
+                        inner.unwrap_or_default(),
+                        &of.name,
+                        JsonObject::default().with("hits", children),
+                    ));
+                }
+                let inner = inner
+                    .into_iter()
+                    .chain(inner_hits.get(place).cloned())
+                    .reduce(JsonObject::followed_by);
+                hit.print(request, &document, source, self.index_name)
+                    .with_some("highlight", self.highlight(request, &self.searched.query, &fetched))
+                    .with_some("matched_queries", print_matched_queries(request, &document))
+                    .with_some(
+                        "_explanation",
+                        request.explain.then(|| self.explanation(&document, query)),
+                    )
+                    .with_some("inner_hits", inner)
+            },
+        );
         summary.with("hits", json::array(page))
     }
 
-    /// The `inner_hits` of a `nested` query in one row.
-    fn of_children(&self, row: &Document, of: &NestedHits, searched: &Query) -> JsonObject {
+    /// The sort values, offset, score and document of each of a row's children that match, in order.
+    fn matching_children<'d>(
+        &self,
+        row: &Document<'d>,
+        of: &NestedHits,
+    ) -> Vec<(Vec<OrderedValue>, usize, f32, Document<'d>)> {
         let NestedHits { path, request, .. } = of;
         let mut matches = Vec::new();
         for (offset, child) in row.children(*path).enumerate() {
@@ -170,6 +190,35 @@ impl HitPrinter<'_> {
             matches.push((Vec::from_iter(request.sort.iter().map(order_by)), offset, score, child));
         }
         matches.sort_by(|a, b| a.0.cmp(&b.0));
+        matches
+    }
+
+    /// All that the `inner_hits` of a `nested` query show in one row, in the order in which that breaks ties.
+    fn rank_by_children(&self, row: &Document, of: &NestedHits) -> impl Ord + use<> {
+        let request = &of.request;
+        let matches = self.matching_children(row, of);
+        let texts = row.children_json(of.path);
+        let page = matches.iter().skip(request.from).take(request.size);
+        let each = page.map(|&(ref rank, offset, score, ref child)| {
+            (
+                offset,
+                rank.clone(),
+                of.source(self.mapping, texts[offset]).map(String::from),
+                request.needs_scores().then_some(score.to_bits()),
+                matched_queries(request, child),
+                of.fetched(self.mapping, texts[offset]),
+                request.explain.then(|| self.explanation(child, &request.query)),
+            )
+        });
+        let max_score =
+            matches.iter().map(|it| it.2).reduce(f32::max).filter(|_| request.max_score);
+        (matches.len(), max_score.map(f32::to_bits), Vec::from_iter(each))
+    }
+
+    /// The `inner_hits` of a `nested` query in one row.
+    fn of_children(&self, row: &Document, of: &NestedHits, searched: &Query) -> JsonObject {
+        let NestedHits { path, request, .. } = of;
+        let matches = self.matching_children(row, of);
         let texts = row.children_json(*path);
         let page = matches.iter().skip(request.from).take(request.size).map(
             |&(_, offset, score, ref child)| {
@@ -227,6 +276,21 @@ impl HitPrinter<'_> {
 }
 
 impl Hit {
+    fn compare(&self, other: &Hit, request: &Request, mapping: &Mapping) -> Ordering {
+        // Only a snapshot that sees one key twice gets as far as comparing `_source`.
+        let source = |hit: &Hit| hit.source(request, mapping).map(|s| s.to_string());
+        let matched = |hit: &Hit| matched_queries(request, &Document::new(mapping, &hit.row));
+        let fetched = |hit: &Hit| hit.columns(&request.fetched, mapping).to_string();
+        let score = |hit: &Hit| if request.needs_scores() { hit.score } else { 0.0 };
+        (&self.rank, &self.row.key)
+            .cmp(&(&other.rank, &other.row.key))
+            .then_with(|| source(self).cmp(&source(other)))
+            .then_with(|| score(self).total_cmp(&score(other)))
+            .then_with(|| self.group.cmp(&other.group))
+            .then_with(|| matched(self).cmp(&matched(other)))
+            .then_with(|| fetched(self).cmp(&fetched(other)))
+    }
+
     fn source(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
         request.source.as_ref().map(|columns| self.columns(columns, mapping))
     }
@@ -267,19 +331,21 @@ impl Hit {
         };
         let sort = request.sort.iter().zip(&self.rank).map(sort_value);
         let members = &request.hit_members;
-        let ignored = members
-            .ignored
-            .map(|field| Vec::from_iter(document.values(field).texts().map(json::string)));
         let names = JsonObject::default()
             .with("_index", json::string(index_name))
             .with_some("_id", (!members.omits_id).then_some(&id));
         (members.versions.iter().fold(names, |hit, (name, value)| hit.with(name, value)))
             .with("_score", print_score(request.scores.then_some(self.score)))
-            .with_some("_ignored", ignored.filter(|it| !it.is_empty()).map(json::array))
+            .with_some("_ignored", print_ignored(request, document))
             .with_some("_source", source)
             .with_some("fields", hit_fields::print(members, document, &id))
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
     }
+}
+
+fn print_ignored(request: &Request, row: &Document) -> Option<String> {
+    let names = Vec::from_iter(row.values(request.hit_members.ignored?).texts().map(json::string));
+    (!names.is_empty()).then(|| json::array(names))
 }
 
 /// The places of the named queries that match a row.

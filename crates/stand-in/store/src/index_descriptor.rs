@@ -147,6 +147,7 @@ pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> 
         is_array: column.kind == rows::ColumnType::TextArray,
     };
     let columns: Vec<_> = schema.columns.iter().map(describe).collect();
+    query::expect_known_exclusions(&columns, body)?;
     let body = query::infer_mapping(&columns, body)?.body;
     let definition =
         query::parse_definition(&schema.name, &[&columns[schema.key].name], &columns, &body)?;

@@ -133,7 +133,6 @@ impl AccessControl {
         let key = headers.get(header::AUTHORIZATION).map(|it| key_in(it).unwrap_or_default());
         let hash = key.as_deref().and_then(KeyHash::of).filter(|_| needed != Right::Public);
         let caller = match hash {
-            _ if needed == Right::Public => Caller::Stranger,
             Some(hash) => Box::pin(holder_of(hash, keys)).await?,
             None => self.holder_of_derived(key.as_deref()),
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::health_reasons;
 use super::indexes::METADATA_PARAMETERS;
-use super::request::{HandlerResult, HttpRequest};
+use super::request::{Caller, HandlerResult, HttpRequest};
 use crate::metrics::{encode, render_cluster};
 use crate::node::Node;
 use crate::search::Deadline;
@@ -121,7 +121,15 @@ pub async fn status(State(node): State<Arc<Node>>, call: HttpRequest) -> Handler
     call.reply(json!(*status).to_string())
 }
 
-pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
+pub async fn metrics(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Caller>,
+) -> Response {
+    let public = match caller {
+        Caller::Admin => None,
+        _ => Some(node.metrics.public_indexes.current(&node.coordinator.database).await),
+    };
+    let shows_rows = |generation| public.as_ref().is_none_or(|it| it.contains(&generation));
     let report = node.clone().report(GetNodeReport::default()).await;
     let cleanup = node.shards.cleanup.borrow().clone();
     let caches = node.coordinator.cache_report();
@@ -129,7 +137,8 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     node.metrics.set_memory("execution", node.coordinator.execution_memory().reserved_bytes());
     node.metrics.busy_merge_slots.set(node.shards.job_pools.merges.busy() as i64);
     let (map, disk) = (node.coordinator.map.borrow().clone(), node.shards.disk.report());
-    let mut registry = node.metrics.registry(&map, &report.replicas, &cleanup, caches, &disk);
+    let mut registry =
+        node.metrics.registry(&map, &report.replicas, shows_rows, &cleanup, caches, &disk);
     node.searches.by_index.register(&mut registry, &map);
     prometheus_response(encode(&registry))
 }

@@ -196,9 +196,10 @@ impl<'a> RowReader<'a> {
     ) -> Result<Vec<Option<Arc<Hit>>>> {
         let coordinator = &self.node.coordinator;
         let routing = coordinator.routing(generation, self.deadline).await?;
-        let key = &routing.definition.mapping.key;
+        let mapping = &routing.definition.mapping;
         // A key has several spellings, such as a uuid in capitals, and a hit has the usual one.
-        let as_in_hit = |(_, id): &(usize, String)| key.parse(id).map(|it| key.print(&it));
+        let as_in_hit =
+            |(_, id): &(usize, String)| mapping.parse_key(id).map(|it| mapping.key.print(&it));
         let ids: Vec<_> = group.ids.iter().map(as_in_hit).collect();
         let mut search = json!({
             "query": {"ids": {"values": Vec::from_iter(ids.iter().flatten())}},

@@ -65,7 +65,7 @@ pub struct IndexOptions {
 /// Who has sent a request.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Caller {
-    /// It has shown no key, or has come to a route that looks at none.
+    /// It has shown no key, or a scoped one at a route that needs none.
     Stranger,
     Scoped(Arc<ScopedKey>),
     Searcher,

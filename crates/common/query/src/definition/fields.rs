@@ -1,17 +1,15 @@
 //! Reads `mappings`: the fields, and the columns that they read.
 
-use std::sync::Arc;
-
 use serde_json::Value;
 use snapdex_schema::{
     Column, ColumnId, ColumnType, Field, FieldType, Mapping, Nested, NestedId, Origin, PrimaryKey,
     Result,
 };
 
-use super::{analysis_options, column, date_format, vectors};
+use super::{analysis_options, column, date_format, exclusions, vectors};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
-use crate::source::{SourceFilter, leads_into, source_patterns};
+use crate::source::leads_into;
 
 pub const RESERVED_NAMES: [&str; 3] = ["_id", "_score", "_doc"];
 /// As OpenSearch's `index.mapping.depth.limit`.
@@ -64,12 +62,10 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     if source == Some(false) && reader.fields.iter().any(|field| field.options.is_stored) {
         refuse!("[store] needs [_source], from which stored fields are read");
     }
-    let mapping = Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true));
-    let hidden_columns =
-        of_source.map_or(Ok(Vec::new()), |it| hidden_columns(it, &mapping.columns))?;
+    let mut mapping = Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true));
+    of_source.map(|it| exclusions::apply(it, &mut mapping)).transpose()?;
     let mapping = Mapping {
         is_bytewise: is_bytewise(options)?,
-        hidden_columns,
         nested: reader.nested,
         dynamic_objects: reader.dynamic_objects,
         ..mapping
@@ -108,26 +104,6 @@ pub fn check_nested(mapping: &Mapping) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// The mapping's `includes` and `excludes`.
-pub fn source_filter(source: JsonOptions) -> Result<SourceFilter> {
-    let patterns = |name| source_patterns(source.list(name));
-    Ok(SourceFilter::new(&patterns("includes")?, &patterns("excludes")?))
-}
-
-/// The columns that the mapping's `includes` and `excludes` keep out of `_source`.
-fn hidden_columns(source: JsonOptions, columns: &[Column]) -> Result<Vec<ColumnId>> {
-    let filter = Arc::new(source_filter(source)?);
-    let mut hidden = Vec::new();
-    for (id, column) in (0..).map(ColumnId).zip(columns) {
-        match filter.choose(id, column) {
-            Some(shown) if shown.is_whole() => {}
-            Some(_) => refuse!("a mapping's [_source] must show all of [{}] or none", column.name),
-            None => hidden.push(id),
-        }
-    }
-    Ok(hidden)
 }
 
 fn is_bytewise(options: JsonOptions) -> Result<bool> {

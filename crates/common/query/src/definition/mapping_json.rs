@@ -24,9 +24,10 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     if !mapping.source {
         json["_source"] = json!({"enabled": false});
     }
-    if !mapping.hidden_columns.is_empty() {
-        let names = mapping.hidden_columns.iter().map(|&id| mapping.column(id).name.as_str());
-        json["_source"]["excludes"] = Value::from_iter(names);
+    let columns = mapping.hidden_columns.iter().map(|&id| mapping.column(id).name.as_str());
+    let hidden = Vec::from_iter(columns.chain(mapping.hidden_members()));
+    if !hidden.is_empty() {
+        json["_source"]["excludes"] = hidden.into();
     }
     if mapping.is_bytewise {
         json["collation"] = "C".into();

@@ -4,6 +4,7 @@ mod altering;
 mod analysis_options;
 mod body_json;
 mod date_format;
+mod exclusions;
 mod fields;
 mod inference;
 mod mapping_json;
@@ -22,13 +23,14 @@ use snapdex_schema::{
 
 pub use self::altering::{AlteredBody, alter_body};
 pub use self::body_json::body_json;
+pub use self::exclusions::expect_known_exclusions;
 pub use self::inference::{InferredBody, infer_mapping};
 pub use self::mapping_json::mapping_json;
 pub use self::merging::{MergedBody, merge_bodies};
 pub use self::renaming::rename_column;
 pub use self::widening::widen_fields;
 use crate::json::read_object;
-use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
+use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS, MAX_SOURCE_NAMES};
 use crate::options::{JsonOptions, count, descending, fits, flag, object, text};
 
 const BODY_MEMBERS: &str = "settings mappings aliases";
@@ -123,7 +125,7 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
     let is_possible =
         |field: &Field| !matches!(field.kind, FieldType::ScaledFloat { scale: 39.., .. });
     if mapping.searchable().count().max(mapping.columns.len()) > MAX_FIELDS
-        || mapping.fields.len() > 3 * MAX_FIELDS + 1
+        || mapping.fields.len() > 3 * MAX_FIELDS + 1 + MAX_SOURCE_NAMES
         || !mapping.fields.iter().all(is_possible)
     {
         refuse!("the mapping has too many fields, or a decimal with too many digits");

@@ -3,10 +3,10 @@
 use serde_json::{Map, Value};
 use snapdex_schema::Result;
 
-use super::fields::{SOURCE_OPTIONS, source_filter};
+use super::fields::SOURCE_OPTIONS;
 use crate::json::read_object;
-use crate::options::JsonOptions;
-use crate::source::leads_into;
+use crate::options::{JsonOptions, list};
+use crate::source::{SourceFilter, leads_into, source_patterns};
 
 /// The body in which the column `old` and its fields are called after `new`. `columns` are the names
 /// of those that the index has read until now.
@@ -46,30 +46,33 @@ pub fn rename_column(body: &str, columns: &[String], old: &str, new: &str) -> Re
         });
     }
     if let Some(Value::Object(source)) = body.pointer_mut("/mappings/_source") {
-        rename_in_source(source, columns, old, new)?;
+        rename_in_source(source, columns, [old, new], &rename_field)?;
     }
     Ok(body.to_string())
 }
 
-/// Makes the mapping's `_source` show the very columns that it did.
+/// Makes the mapping's `_source` show the very columns and members that it did.
 fn rename_in_source(
     source: &mut Map<String, Value>,
     columns: &[String],
-    old: &str,
-    new: &str,
+    [old, new]: [&str; 2],
+    rename_field: &impl Fn(&mut String),
 ) -> Result<()> {
     let former = Vec::from_iter(columns.iter().map(String::as_str));
     let present = Vec::from_iter(former.iter().map(|&it| if it == old { new } else { it }));
     let hidden = hidden_places(source, &former)?;
     visit_strings("", source, &mut |path, name| {
-        if path != ".enabled" && name == old {
-            *name = new.into();
+        if path != ".enabled" {
+            rename_field(name);
         }
     });
     // A pattern may fit only one of the two names. The hidden columns are then listed instead.
     if hidden_places(source, &present)? != hidden {
         source.shift_remove("includes");
-        source.insert("excludes".into(), hidden.iter().map(|&place| present[place]).collect());
+        let given = source.get("excludes").map_or(&[][..], list).iter().filter_map(Value::as_str);
+        let members = given.filter(|it| present.iter().any(|column| leads_into(it, column)));
+        let excludes = hidden.iter().map(|&place| present[place]).chain(members).collect();
+        source.insert("excludes".into(), excludes);
     }
     if hidden_places(source, &present)? != hidden {
         refuse!("the mapping's [_source] would take a column's name for a pattern");
@@ -79,7 +82,9 @@ fn rename_in_source(
 
 /// The places in `columns` of those that the mapping's `_source` leaves out.
 fn hidden_places(source: &Map<String, Value>, columns: &[&str]) -> Result<Vec<usize>> {
-    let filter = source_filter(JsonOptions::of_definition("_source", source, SOURCE_OPTIONS)?)?;
+    let options = JsonOptions::of_definition("_source", source, SOURCE_OPTIONS)?;
+    let patterns = |name| source_patterns(options.list(name));
+    let filter = SourceFilter::new(&patterns("includes")?, &patterns("excludes")?);
     Ok((0..columns.len()).filter(|&place| !filter.shows(columns[place])).collect())
 }
 

@@ -352,7 +352,10 @@ impl<'a> ParseContext<'a> {
                 );
             }
             if name == Mapping::IGNORED {
-                refuse!("only an index with fields inside a JSON column keeps [{name}]");
+                refuse!(
+                    "only an index with a geo_point or with fields inside a JSON column keeps [{name}]; \
+                     one that an earlier release built may need snapdex.rebuild_index"
+                );
             }
             self.expect_not_dynamic(name)?;
             refuse!(

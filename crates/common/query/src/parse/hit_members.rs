@@ -8,7 +8,7 @@ use snapdex_schema::{Field, FieldId, FieldType, Mapping, Origin, Result};
 use super::clauses::field_options;
 use super::field::ParseContext;
 use crate::limits::MAX_SOURCE_NAMES;
-use crate::options::{JsonOptions, text};
+use crate::options::{JsonOptions, fits, text};
 use crate::source::leads_into;
 use crate::{HitField, Request};
 
@@ -140,8 +140,17 @@ fn is_only_a_copy(mapping: &Mapping, field: &Field) -> bool {
 /// Whether the index keeps each column that the field reads, and may show it in a hit.
 pub fn is_readable(mapping: &Mapping, id: FieldId) -> bool {
     let keeps = |field| mapping.field(field).kind != FieldType::Text || mapping.stores_text(field);
-    let is_kept = |Origin { column, .. }: &Origin| {
-        mapping.source_field(*column).is_some_and(keeps) && !mapping.hidden_columns.contains(column)
+    let is_kept = |Origin { column, path }: &Origin| {
+        let hides = |pattern: &str| {
+            let place = [&mapping.column(*column).name, ".", path].concat();
+            let place = place.trim_end_matches('.');
+            fits(pattern, place)
+                || fits(&format!("{pattern}.*"), place)
+                || leads_into(pattern, place)
+        };
+        mapping.source_field(*column).is_some_and(keeps)
+            && !mapping.hidden_columns.contains(column)
+            && !mapping.hidden_members().any(hides)
     };
     mapping.field(id).origins.iter().all(is_kept)
 }

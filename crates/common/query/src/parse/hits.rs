@@ -230,7 +230,7 @@ pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<V
             context.fitting(pattern)?;
         }
     }
-    let filter = Arc::new(SourceFilter::new(&includes, &excludes));
+    let filter = Arc::new(SourceFilter::new(&includes, &excludes).within(context.mapping));
     let chosen = (0..).map(ColumnId).zip(columns).filter_map(|(id, it)| filter.choose(id, it));
     Ok(Some(chosen.filter(|it| !context.mapping.hidden_columns.contains(&it.id)).collect()))
 }

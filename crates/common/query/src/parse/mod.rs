@@ -38,6 +38,7 @@ pub(crate) use self::field::BodyRules;
 use self::field::ParseContext;
 pub use self::keyword_order::RangedKeywords;
 pub(crate) use self::query::wrapped_query;
+use crate::hit_pages::KEYS_ONLY_MEMBER;
 use crate::options::{JsonOptions, finite, flag};
 use crate::sql_bodies::JSONB_MEMBER;
 use crate::{Body, Query, Request, SortBy, zone_rules};
@@ -73,7 +74,7 @@ impl Request {
         let options = JsonOptions::checked(
             "_search",
             &body.members,
-            &[MEMBERS, hit_members::OPTIONS, zone_rules::MEMBER, JSONB_MEMBER],
+            &[MEMBERS, hit_members::OPTIONS, zone_rules::MEMBER, JSONB_MEMBER, KEYS_ONLY_MEMBER],
         )?;
         body.wants_profile()?;
         body.pit()?;
@@ -145,6 +146,10 @@ impl Request {
             uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
             ranged_keywords: of_restriction.ranged_keywords.take(),
         };
+        if options.flag(KEYS_ONLY_MEMBER)? {
+            request.named_queries.clear();
+            request.nested_hits.clear();
+        }
         hit_members::add_to(&mut request, context, options)?;
         if let Some(value) = options.get("highlight") {
             request.set_highlight(mapping, highlight::parse(context, value)?);

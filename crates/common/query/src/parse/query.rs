@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{Column, ColumnType, FieldType, Mapping, Result};
 
 use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
@@ -289,11 +289,28 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
 pub fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
     context.expect_rows("_id")?;
     check_count("ids", values)?;
+    if let Some(name) = caseless_key_field(context.mapping).filter(|_| !values.is_empty()) {
+        let field = context.field(name)?;
+        let terms = values.iter().filter_map(|value| field.exactly(value).transpose());
+        return Ok(Query::Terms { field: field.id, values: sorted(terms.collect::<Result<_>>()?) });
+    }
     let mut keys = Vec::new();
     for value in values {
-        keys.extend(context.mapping.key.parse(text("_id", value)?));
+        keys.extend(context.mapping.parse_key(text("_id", value)?));
     }
     Ok(if keys.is_empty() { Query::None } else { Query::Ids(sorted(keys)) })
+}
+
+/// The name of a keyword that has the whole key in lower case, if the key is a `citext`.
+fn caseless_key_field(mapping: &Mapping) -> Option<&str> {
+    let key = mapping.key.only_column().filter(|_| !mapping.key.is_integer())?;
+    let is_key = |it: &Column| it.kind == ColumnType::Citext && it.name == key;
+    let (_, field) = mapping.searchable().find(|(_, field)| {
+        field.whole_column().is_some_and(|it| is_key(mapping.column(it)))
+            && field.options.normalizer.as_deref() == Some("lowercase")
+            && field.options.ignore_above.is_none()
+    })?;
+    Some(&field.name)
 }
 
 fn range(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {

@@ -123,6 +123,7 @@ impl<'a> AggregationCollector<'a> for BucketHitsCollector<'a> {
             let mut docs = DocSet::new(reader.len());
             docs.extend(&listed);
             let docs = docs.into();
+            let part = part.for_docs(&listed);
             let docs = &LazyMatches::new(part, view, &docs, &request.query);
             let mut collector = resume(&request, &weights, take(&mut bucket.best), context);
             collector.collect(PartMatches { view, part, docs, count })?;

@@ -21,7 +21,7 @@ pub(super) fn write_matched_queries<'h, N: 'h>(
     let docs = Vec::from_iter(hits.iter().map(|&(doc, _)| doc));
     for (number, (_, query)) in (0..).zip(named).filter(|_| !docs.is_empty()) {
         let mark = |place: usize| hits[place].1.matched_queries.push(number);
-        part.filter(query)?.each_place(&docs, mark, part.deadline)?;
+        part.for_docs(&docs).filter(query)?.each_place(&docs, mark, part.deadline)?;
     }
     Ok(())
 }

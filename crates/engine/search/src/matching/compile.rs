@@ -8,7 +8,7 @@ use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, GeoArea, Query, Range, Scalar, Spans};
 use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, NestedId, Result};
-use snapdex_segment::{NumberLists, Ordinal, PartReader, Postings, RangeFilter};
+use snapdex_segment::{Doc, NumberLists, Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::{Filter, NestedFilter};
 use super::geo::GeoFilter;
@@ -42,16 +42,23 @@ pub(crate) struct QueryCompiler<'a> {
     pub reader: &'a PartReader<'a>,
     pub deadline: &'a Deadline,
     term_states: Option<&'a TermStates<'a>>,
+    /// If set, filters need be right only for these docs.
+    only_docs: Option<&'a [Doc]>,
 }
 
 impl<'a> QueryCompiler<'a> {
     pub fn new(mapping: &'a Mapping, reader: &'a PartReader<'a>, deadline: &'a Deadline) -> Self {
-        QueryCompiler { mapping, reader, deadline, term_states: None }
+        QueryCompiler { mapping, reader, deadline, term_states: None, only_docs: None }
     }
 
     /// This compiler, with some terms already looked up.
     pub fn with_term_states(self, term_states: &'a TermStates<'a>) -> Self {
         QueryCompiler { term_states: Some(term_states), ..self }
+    }
+
+    /// This compiler, for filters that will be asked only about these docs, which are ascending.
+    pub fn for_docs(self, docs: &'a [Doc]) -> Self {
+        QueryCompiler { only_docs: Some(docs), ..self }
     }
 
     pub fn filter(self, query: &Query) -> Result<Filter<'a>> {
@@ -103,7 +110,7 @@ impl<'a> QueryCompiler<'a> {
 
     /// The compiler for the part's children at a path.
     pub fn children(self, path: NestedId) -> Self {
-        QueryCompiler { reader: self.reader.children(path), ..self }
+        QueryCompiler { reader: self.reader.children(path), only_docs: None, ..self }
     }
 
     pub fn nested(self, path: NestedId, of_children: &Query) -> Result<NestedFilter<'a>> {
@@ -220,6 +227,16 @@ impl<'a> QueryCompiler<'a> {
 
     fn keys(self, keys: &[Key]) -> Result<Filter<'a>> {
         let mut docs = DocSet::new(self.reader.len());
+        if let Some(asked) = self.only_docs.filter(|it| it.len() < keys.len()) {
+            let column = self.reader.keys();
+            for &doc in asked {
+                self.deadline.spend(LOOKUP_WORK)?;
+                if keys.binary_search(&column.key(doc)?).is_ok() {
+                    docs.extend(&[doc]);
+                }
+            }
+            return Ok(Filter::set(docs));
+        }
         for keys in keys.chunks(KEYS_PER_BATCH) {
             self.deadline.spend(LOOKUP_WORK * keys.len())?;
             self.reader.prefetch_keys(keys.iter())?;

@@ -6,7 +6,7 @@
 
 use std::mem;
 
-use snapdex_query::{Aggregation, AggregationKind, MetricKind};
+use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind};
 use snapdex_schema::{Mapping, Result};
 
 use super::bucket_selection::BucketSelectionCriteria;
@@ -25,8 +25,9 @@ use crate::deadline::Deadline;
 use crate::histogram_steps::check_keys;
 use crate::messages::{
     AggregationReply, AggregationRequests, GroupColumns, Hit, MERGE_BYTES_PER_GROUP, TopGroups,
-    TopHits, add_up_groups, malformed,
+    TopHits, add_up_groups, inline_metrics, malformed,
 };
+use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
 
 /// About how many groups all leaves together may send in one round, if the root has the memory.
@@ -64,7 +65,8 @@ impl<'a> AggregationReducer<'a> {
             empty_buckets: EmptyBucketFiller::default(),
         };
         let states = context.open_all(aggregations)?;
-        let groups_per_round = GROUPS_PER_ROUND.min(merge_bytes / MERGE_BYTES_PER_GROUP);
+        let group_bytes = MERGE_BYTES_PER_GROUP + metric_bytes_per_group(aggregations, mapping);
+        let groups_per_round = GROUPS_PER_ROUND.min(merge_bytes / group_bytes);
         Ok(AggregationReducer {
             aggregations,
             states,
@@ -124,6 +126,19 @@ impl<'a> AggregationReducer<'a> {
         order::sort_all(&mut self.states, self.aggregations, self.context.mapping);
         mem::take(&mut self.states)
     }
+}
+
+/// The most that a group's metrics take beyond one small state, in a reply and again in its merge.
+fn metric_bytes_per_group(aggregations: &[Aggregation], mapping: &Mapping) -> usize {
+    let of_metric = |(_, it): (usize, &Metric)| {
+        MetricState::usual_bytes(it.kind, mapping.field(it.values.field).kind)
+    };
+    let of_aggregation = |of: &Aggregation| {
+        let own: usize = inline_metrics(of).map(of_metric).sum();
+        let own = 2 * own.saturating_sub(size_of::<MetricState>());
+        own.max(metric_bytes_per_group(&of.subs, mapping))
+    };
+    aggregations.iter().map(of_aggregation).max().unwrap_or(0)
 }
 
 impl RoundRequestPlanner<'_> {
@@ -478,9 +493,30 @@ fn fixed(subs: Vec<Vec<AggregationReduceState>>) -> AggregationReduceState {
 mod tests {
     use serde_json::{Map, json};
     use snapdex_query::{Body, Request};
+    use snapdex_schema::{Field, FieldType, KeyType, PrimaryKey};
 
     use super::*;
+    use crate::exact_sum::ExactSums;
     use crate::reduce::requests::SUBS_PER_GROUP;
+
+    #[test]
+    fn a_round_of_sums_of_doubles_fits_the_roots_memory() {
+        const MERGE_BYTES: usize = 64 << 20;
+        let fields = [("product", FieldType::Long), ("amount", FieldType::Double)];
+        let key = PrimaryKey::single("id", KeyType::Int);
+        let mapping = Mapping::plain(key, fields.map(|(name, kind)| Field::new(name, kind)));
+        let top = json!({"terms": {"field": "product", "order": {"sold": "desc"}},
+            "aggs": {"sold": {"sum": {"field": "amount"}}}});
+        let body = Body::parse(&json!({"aggs": {"top": top}}).to_string()).unwrap();
+        let request = Request::parse(&body, &mapping, 0).unwrap();
+        let reducer = AggregationReducer::new(&request.aggregations, &mapping, 6, MERGE_BYTES);
+
+        let mut sums = ExactSums::default();
+        sums.add_double(0, 1.0, 1);
+        let state_bytes = size_of::<MetricState>() + sums.total(0).bits() as usize / 8;
+        let groups = reducer.unwrap().groups_per_round;
+        assert!(groups * (MERGE_BYTES_PER_GROUP + state_bytes) <= MERGE_BYTES, "{groups}");
+    }
 
     #[test]
     fn a_round_has_fewer_groups_if_each_has_many_sub_aggregations() {

@@ -22,6 +22,7 @@ pub(crate) fn explain_doc(
     part: QueryCompiler,
     doc: Doc,
 ) -> Result<String> {
+    let part = part.for_docs(std::slice::from_ref(&doc));
     let explanation = explain(query, part.mapping, &ScoredDoc { weights, part, doc })?;
     let json = explanation.expect("a hit matches its query").to_json();
     part.deadline.spend_bytes(json.len()).map(|()| json)

@@ -1,12 +1,15 @@
 //! Requests that ask for too much, or only seem to.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
 use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
 use snapdex_query::limits::MAX_BUCKETS;
-use snapdex_schema::{ErrorKind, KeyType, Row, Value};
+use snapdex_schema::{ErrorKind, KeyType, Result, Row, Value};
+use snapdex_search::YieldCheck;
 
 use crate::row_generator::{mapping, row_with};
 use crate::test_index::TestIndex;
@@ -116,4 +119,37 @@ fn a_search_past_its_deadline_is_unavailable() {
         Instant::now(),
     );
     assert_eq!(late.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+/// Counts how often a search asks whether it may go on, which it does after each fixed amount of work.
+#[derive(Default)]
+struct CountedChecks(Cell<usize>);
+
+impl YieldCheck for CountedChecks {
+    fn check(&self) -> Result<()> {
+        self.0.update(|checks| checks + 1);
+        Ok(())
+    }
+}
+
+#[test]
+fn the_hits_of_buckets_do_not_look_up_every_id_again() -> Result<()> {
+    let layout = layout(&counts((0..10_000).map(|it| it % 500)), &[]);
+    let ids = Vec::from_iter((0..10_000).step_by(3));
+    let work = |query: Json| -> Result<usize> {
+        let best = json!({"best": {"top_hits": {"size": 1}}});
+        let aggs = json!({"a": {"terms": {"field": "count", "size": 500}, "aggs": best}});
+        let request = layout.request(&json!({"query": query, "aggs": aggs}).to_string())?;
+        let checks = Rc::new(CountedChecks::default());
+        assert_eq!(layout.answer_by(&request, checks.clone())?, layout.oracle_answer(&request)?);
+        Ok(checks.0.get())
+    };
+    let plain = work(json!({"ids": {"values": ids}}))?;
+    let named = json!({"ids": {"values": ids, "_name": "saved"}});
+    let scored = json!({"bool": {"must": {"match_all": {}}, "should": {"ids": {"values": ids}}}});
+    for query in [named, scored] {
+        let checks = work(query)?;
+        assert!(checks < 10 * plain, "{checks} against {plain}");
+    }
+    Ok(())
 }

@@ -6,7 +6,7 @@
 use anyhow::Result;
 use snapdex_query::merge_bodies;
 use snapdex_relay::definition::{IndexName, Naming, StoredDefinition};
-use snapdex_relay::projection::{Projection, infer_mapping};
+use snapdex_relay::projection::{Projection, expect_known_exclusions, infer_mapping};
 use snapdex_schema::ErrorKind;
 
 use super::Table;
@@ -42,6 +42,11 @@ impl Table {
             merged.body = merge_bodies(&merged.body, index_names)?.body;
             let Merged { body, readable } = self.apply(merged, last)?;
             readable?.expect_no_new_fields(&Projection::parse(self, &body)?.0)?;
+            // Only a body that has been given here since the last build is held to this.
+            let mut given = unbuilt.iter().chain([&*last]).filter(|it| it.origin == self.origin);
+            if given.any(|it| expect_known_exclusions(self, &it.body).is_err()) {
+                expect_known_exclusions(self, &body)?;
+            }
             anyhow::Ok(body)
         };
         // A faulty body that was never built must not spoil a later one that has its own fields.

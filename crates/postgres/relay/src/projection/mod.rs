@@ -38,6 +38,11 @@ pub fn infer_mapping(table: &impl TableColumns, body: &str) -> Result<InferredBo
     query::infer_mapping(&columns_of(&attributes), body)
 }
 
+/// Refuses a new body whose `_source` excludes a column that the table lacks.
+pub fn expect_known_exclusions(table: &impl TableColumns, body: &str) -> Result<()> {
+    query::expect_known_exclusions(&columns_of(&table.attributes()), body)
+}
+
 fn columns_of(attributes: &[Attribute]) -> Vec<Column> {
     attributes.iter().map(|attribute| attribute.column.clone()).collect()
 }

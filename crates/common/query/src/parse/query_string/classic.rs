@@ -12,8 +12,8 @@ use crate::parse::clauses::{self, boosted, constant, times, with_minimum};
 use crate::parse::field::ParseContext;
 use crate::parse::full_text_queries::FieldList;
 use crate::parse::fuzziness::Fuzziness;
-use crate::parse::key_filter;
 use crate::parse::pattern_queries::check_rewrite;
+use crate::parse::{key_filter, query};
 use crate::{Bool, Query};
 
 const OWN_OPTIONS: &str = "default_field type tie_breaker quote_analyzer phrase_slop fuzziness \
@@ -248,10 +248,7 @@ impl<'a> Parser<'a> {
             (Some("_exists_"), _) => {
                 key_filter::deliberate(context, clauses::exists(context, word)?)
             }
-            (Some("_id"), _) => {
-                context.expect_rows("_id")?;
-                context.mapping.key.parse(word).map_or(Query::None, |key| Query::Ids([key].into()))
-            }
+            (Some("_id"), _) => query::ids(context, &[word.into()])?,
             (Some(_), Some((sign @ ("<" | ">"), bound))) if !bound.is_empty() => {
                 let included = bound.strip_prefix('=').filter(|it| !it.is_empty());
                 let end = Some((included.unwrap_or(bound), included.is_some()));
