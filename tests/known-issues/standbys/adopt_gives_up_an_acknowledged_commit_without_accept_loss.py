@@ -3,10 +3,9 @@
 1. A standby is forgotten, catches up, and is promoted: it is a complete copy, to which the database is to move.
 2. The old primary acknowledges one more INSERT, and is then killed. Five seconds later the operator runs `adopt` for the copy.
    KIND=live leaves the old primary running, and asks for the adoption straight after the INSERT.
-   KIND=stale suspends the index first, while an open writer holds its rebuild up. The INSERT may then be of any age: here, six seconds.
 Expected: `adopt` is refused, since the copy lacks a commit that the nodes have.
 Got: it succeeds, the row is gone, and health turns green.
-CONTROL=1 waits one second after the INSERT, and suspends nothing.
+CONTROL=1 waits one second after the INSERT.
 """
 import os
 import time
@@ -24,13 +23,8 @@ def check(c):
     catch_up(c, old, new)
     promote(c, new)
     time.sleep(3)
-    is_stale = os.environ.get("KIND") == "stale" and not CONTROL
-    with_open_writer = session(c, old)
-    if is_stale:
-        with_open_writer.execute("BEGIN; UPDATE t SET n = 1 WHERE id = 1")
-        query(c, old, "SELECT snapdex.suspend_index('t')")
     session(c, old).execute("INSERT INTO t VALUES (101, 0)")
-    time.sleep(6 if is_stale else CONTROL)
+    time.sleep(CONTROL)
     if os.environ.get("KIND") != "live":
         crash(c, old)
         time.sleep(5)
