@@ -8,9 +8,10 @@ use clap::Args;
 use snapdex_connector::{Config, Finding, Login};
 
 use crate::connection_string::ConnectionString;
+use crate::database_tls;
 use crate::serve::{MemberArguments, parse_address, raise_open_file_limit};
 use crate::terminal::say;
-use crate::tls::{Trust, client_config_for_any_name};
+use crate::tls::Trust;
 
 /// Follow a PostgreSQL that cannot load the extension, such as a managed one
 ///
@@ -35,9 +36,9 @@ pub struct ConnectorArguments {
     #[arg(long, value_name = "HOST:PORT", requires = "dblink")]
     dblink_listen: Option<String>,
     /// Trust that the service stops a primary before it promotes a standby, so that searches without a
-    /// token need no word from the other hosts while a transaction is prepared
+    /// token need no word from the other hosts, and DDL needs no event trigger
     // This saves such a search a round trip to each host, and a wait for the prepared transactions while
-    // one is silent. It is off because it would miss a new primary's COMMIT PREPARED if the old one lived
+    // one is silent. It is off because it would miss a new primary's DDL and COMMIT PREPARED if the old one lived
     // on. Turn it on if the service promises that, or if no standby is ever promoted. See
     // journal/connector-timeline-fence.md.
     #[arg(long)]
@@ -75,12 +76,12 @@ impl DatabaseArguments {
         let trust = self.database_ca.map(Trust::File).or(trust);
         let is_tls_expected = trust.is_some();
         let tls = match trust {
-            Some(Trust::File(path)) if accepts_any_name => client_config_for_any_name(&path)?,
+            Some(Trust::File(path)) => database_tls::client_config(&path, accepts_any_name)?,
             // A public authority gives a certificate to anybody.
             _ if accepts_any_name => {
                 bail!("sslmode=verify-ca needs the server's own authority in sslrootcert")
             }
-            trust => trust.unwrap_or(Trust::System).client_config()?,
+            _ => Trust::System.client_config()?,
         };
         Login::new(&for_driver, self.password_file, tls, is_tls_expected)
     }

@@ -11,6 +11,7 @@ mod connection_string;
 mod connector;
 mod credentials;
 mod database_commands;
+mod database_tls;
 mod demo_seller;
 mod dev;
 mod indexed_table;

@@ -1,17 +1,13 @@
 //! The certificate that a member shows to clients, and the authorities that a command trusts.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::ClientConfig;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
-use snapdex_protocol::{ServerCertificate, crypto_provider, tls_client_config};
+use snapdex_protocol::{ServerCertificate, tls_client_config};
 
 use crate::config::Config;
 
@@ -60,90 +56,11 @@ impl Trust {
     }
 }
 
-fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+pub fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let read = || {
         let authorities = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
         ensure!(!authorities.is_empty(), "it holds no certificate in PEM format");
         Ok(authorities)
     };
     read().with_context(|| format!("cannot read the authorities in {}", path.display()))
-}
-
-/// Accepts a certificate from the authorities in this PEM file, whichever host it names.
-pub fn client_config_for_any_name(path: &Path) -> Result<ClientConfig> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(read_authorities(path)?);
-    let algorithms = crypto_provider().signature_verification_algorithms;
-    let mut config = tls_client_config(Vec::new());
-    config.dangerous().set_certificate_verifier(Arc::new(AnyName { roots, algorithms }));
-    Ok(config)
-}
-
-#[derive(Debug)]
-struct AnyName {
-    roots: RootCertStore,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl ServerCertVerifier for AnyName {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer,
-        intermediates: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        let AnyName { roots, algorithms } = self;
-        let parsed = certificate.try_into()?;
-        verify_server_cert_signed_by_trust_anchor(
-            &parsed,
-            roots,
-            intermediates,
-            now,
-            algorithms.all,
-        )
-        .map(|()| ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn any_name_is_accepted_but_only_from_the_authority() {
-        let [ours, theirs] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["a".into()]));
-        let [ours, theirs] = [ours, theirs].map(|it| it.unwrap().cert.der().clone());
-        let mut roots = RootCertStore::empty();
-        roots.add(ours.clone()).unwrap();
-        let algorithms = crypto_provider().signature_verification_algorithms;
-        let verifier = AnyName { roots, algorithms };
-        let name = ServerName::try_from("b").unwrap();
-        let verify = |it| verifier.verify_server_cert(it, &[], &name, &[], UnixTime::now());
-        assert!(verify(&ours).is_ok());
-        assert!(verify(&theirs).is_err());
-    }
 }
