@@ -31,6 +31,6 @@ Two standbys of one primary can be promoted to timelines with the same number. T
 
 ## What is left
 
-DDL on a promoted server, and writes with the triggers off, are not fenced. The roll call covered those for the standbys that it knew of. Now searches of the old primary miss them until the connector sees the promotion, which takes up to half a second if it reaches the host.
+Writes with the triggers off are not fenced, and DDL [only for some roles](bugs/searches-missed-ddl-on-a-promoted-standby.md). The roll call covered those for the standbys that it knew of. Now searches of the old primary miss them until [the connector sees the promotion](connector-host-watcher.md).
 A listed standby that is promoted by mistake is taken for a failover, as it is with the extension.
 Nothing here has been tried on a real managed service, and the cost of the check, once in each writing transaction, has not been measured.

@@ -106,6 +106,37 @@ fn a_rebuild_that_fails_changes_nothing() -> Result<()> {
 }
 
 #[test]
+fn a_refused_body_is_reported_only_until_the_next_build() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = add_items(&cluster, 7)?;
+    let typo = serde_json::from_str(&BODY.replace("long", "lnog"))?;
+    assert_fails(rebuild(&mut sql, &typo), "22023", "lnog");
+    assert_fails(sql.run("SELECT snapdex.wait_for_index('items')"), "22023", "lnog");
+    sql.run("TRUNCATE items")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    sql.run("SELECT snapdex.wait_for_index('items')").map(drop)
+}
+
+#[test]
+fn a_writer_whose_snapshot_has_the_former_mapping_is_told_so() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = add_items(&cluster, 7)?;
+    sql.run("ALTER TABLE items ADD stock bigint")?;
+    let mut writer = cluster.sql()?;
+    cluster.pause(CONNECTOR)?;
+    sql.run(&format!(
+        "SELECT snapdex.rebuild_index('items', '{}')",
+        BODY.replace("price", "stock")
+    ))?;
+    writer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    cluster.resume(CONNECTOR)?;
+    sql.run("SELECT snapdex.wait_for_index('items')")?;
+    writer.run("UPDATE items SET price = 0 WHERE id = 1")?;
+    assert_fails(writer.search("items", "{}"), "42P01", "another mapping");
+    Ok(())
+}
+
+#[test]
 fn an_alias_moves_at_one_commit_and_no_name_takes_it_over() -> Result<()> {
     let (cluster, mut sql) = with_items(7)?;
     let aliased = json!({"aliases": {"shop": {}}});

@@ -203,3 +203,85 @@ fn searches_are_refused_while_a_standby_has_been_restarted_as_a_primary() -> Res
     wait_until_exact(&cluster, &mut sql)?;
     cluster.wait_for_green()
 }
+
+#[test]
+fn ddl_is_fenced_if_the_role_may_create_an_event_trigger() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    cluster.administrator("store-1")?.run("ALTER ROLE postgres SUPERUSER")?;
+    sql.run(
+        "CREATE TYPE grade AS ENUM ('a'); CREATE TABLE parts (id int PRIMARY KEY, grade grade) PARTITION BY LIST (id);
+         CREATE TABLE one PARTITION OF parts FOR VALUES IN (1); SELECT snapdex.create_index('parts')",
+    )?;
+    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
+    wait_until(&mut sql, "SELECT count(*) = 1 FROM pg_event_trigger")?;
+    cluster.kill(CONNECTOR)?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+
+    let mut successor = promote(&cluster, "store-2")?;
+    successor
+        .run("CREATE TABLE plain (id int); ALTER TABLE plain ADD more int; DROP TABLE plain")?;
+    std::thread::scope(|scope| {
+        for command in
+            ["DROP TABLE one", "DROP TABLE items", "ALTER TYPE grade RENAME VALUE 'a' TO 'b'"]
+        {
+            let mut migration = cluster.sql_on("store-2").unwrap();
+            scope.spawn(move || assert_fails(migration.run(command), "57014", "accept_timeline"));
+        }
+    });
+    cluster.restart(CONNECTOR)?;
+    write_once_accepted(&mut successor, "DROP TABLE one")
+}
+
+#[test]
+fn otherwise_no_search_misses_ddl_on_a_host_that_answers() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    wait_until_exact(&cluster, &mut sql)?;
+    let mut administrator = cluster.administrator("store-2")?;
+    administrator.run("SELECT pg_promote(wait => false)")?;
+    wait_until(&mut administrator, "SELECT NOT pg_is_in_recovery()")?;
+    administrator.run("DROP TABLE items")?;
+    let response = cluster.http(0).get("/items/_count?timeout=1s")?;
+    assert!([404, 503].contains(&response.status), "{}", response.text);
+    Ok(())
+}
+
+#[test]
+fn a_frozen_standby_stops_no_search() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    cluster.pause("store-2")?;
+    (0..200).try_for_each(|_| over_http(&cluster, None).map(drop))?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+/// Patroni copies slots so.
+#[test]
+fn a_copy_of_the_slot_that_is_ahead_of_its_standby_skips_no_commit() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    let filler = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 4000000))";
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots WHERE plugin = 'pgoutput'")?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    cluster.configure("store-2", "primary_conninfo", "")?;
+    wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 0 FROM pg_stat_wal_receiver")?;
+    cluster.kill("store-2")?;
+    sql.run(filler)?;
+    // An idle connector leaves it at the last byte before the end of a record.
+    let slot = sql.value(
+        "SELECT (pg_replication_slot_advance(slot_name, pg_current_wal_flush_lsn() - 1)).slot_name
+         FROM pg_replication_slots WHERE plugin = 'pgoutput'",
+    )?;
+    cluster.administrator("store-1")?.run("CHECKPOINT")?;
+    cluster.kill("store-1")?;
+    super::restores::run(
+        &cluster,
+        &format!("cp -a store-1/data/pg_replslot/{slot} store-2/data/pg_replslot"),
+    )?;
+    cluster.restart("store-2")?;
+    wait_for("the standby", || cluster.sql_on("store-2"))?;
+
+    let mut successor = promote(&cluster, "store-2")?;
+    cluster.restart(CONNECTOR)?;
+    write_once_accepted(&mut successor, "DELETE FROM items WHERE id = 1")?;
+    successor.run(filler)?;
+    wait_until_exact(&cluster, &mut successor)
+}

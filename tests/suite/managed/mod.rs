@@ -1,6 +1,8 @@
 //! A stock PostgreSQL with a connector. The role `postgres` is no superuser there.
 
+mod build_locks;
 mod change_memory;
+mod clocks;
 mod column_marks;
 mod copies;
 pub(crate) mod definitions;

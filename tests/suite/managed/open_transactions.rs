@@ -167,23 +167,22 @@ fn a_snapshot_that_sees_two_versions_of_a_catalogues_row_can_search_other_tables
 #[test]
 fn a_writers_search_does_not_wait_for_the_build_that_waits_for_it() -> Result<()> {
     let (cluster, mut sql, mut writer) = with_table(PARTITIONED)?;
-    writer.run("BEGIN; LOCK ONLY items IN ROW EXCLUSIVE MODE; SAVEPOINT s")?;
-    let attempt = "SELECT pid FROM pg_locks WHERE relation = 'items'::regclass AND NOT granted";
-    // A search that waits for a first attempt always outlasts it. One on a slow machine does so only now and then.
+    // The status names a build's wait from the age at which searches give up on it. So a search that has waited
+    // always finds it there afterwards. One on a slow machine does so only now and then.
     let mut id = 100;
-    wait_for("a search to end within one attempt to lock the table", || {
+    wait_for("a search to end while the build is young", || {
         id += 1;
+        writer.run("BEGIN; LOCK ONLY items IN ROW EXCLUSIVE MODE; SAVEPOINT s")?;
         sql.run(&format!(
             "CREATE TABLE p{id} (LIKE items); ALTER TABLE items ATTACH PARTITION p{id} FOR VALUES FROM ({id}) TO ({id} + 1)"
         ))?;
-        let before = wait_for("an attempt", || sql.value(attempt))?;
         assert_fails(writer.search("items", "{}"), "57014", "");
-        writer.run("ROLLBACK TO s")?;
-        ensure!(sql.value(attempt)? == before, "the attempt has timed out");
+        let problems = cluster.status()?["problems"].to_string();
+        writer.run("ROLLBACK")?;
+        wait_until_exact(&cluster, &mut sql)?;
+        ensure!(problems.contains("under way") && !problems.contains("waits for"), "{problems}");
         Ok(())
-    })?;
-    writer.run("COMMIT")?;
-    wait_until_exact(&cluster, &mut sql)
+    })
 }
 
 #[test]

@@ -120,3 +120,29 @@ fn the_waits_that_cannot_be_cancelled_end_with_the_statement_timeout() -> Result
     assert_eq!(sql.value("RESET statement_timeout; SELECT dblink_get_connections() IS NULL")?, "t");
     cluster.resume(CONNECTOR)
 }
+
+#[test]
+fn an_index_whose_shard_is_down_is_not_given_up_for_an_alias() -> Result<()> {
+    let cluster = Cluster::options().managed().start()?;
+    let mut sql = cluster.sql()?;
+    let body = r#"{"settings": {"number_of_shards": 3, "number_of_replicas": 0}}"#;
+    for table in ["aliased", "rebuilt"] {
+        sql.run(&format!("CREATE TABLE {table} (id int PRIMARY KEY); SELECT snapdex.create_index('{table}', '{body}')"))?;
+        sql.run(&format!("SELECT snapdex.wait_for_index('{table}')"))?;
+    }
+    cluster.wait_for_green()?;
+    cluster.kill("node-3")?;
+    sql.run("INSERT INTO aliased SELECT generate_series(1, 100)")?;
+    sql.run("INSERT INTO rebuilt TABLE aliased")?;
+    sql.run(r#"SELECT snapdex.alter_index('aliased', '{"aliases": {"shop": {}}}'), snapdex.rebuild_index('rebuilt')"#)?;
+    // The older table is looked at first.
+    wait_for("the other index to be given up", || {
+        ensure!(cluster.log(CONNECTOR)?.contains("[rebuilt] is given up"));
+        Ok(())
+    })?;
+    cluster.restart("node-3")?;
+    let found = wait_for("an answer", || cluster.http(0).search("shop", "{}"))?;
+    assert_eq!(found["hits"]["total"]["value"], 100);
+    assert!(!cluster.log(CONNECTOR)?.contains("[aliased] is given up"));
+    Ok(())
+}

@@ -160,6 +160,25 @@ fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise(
 }
 
 #[test]
+fn the_slot_that_was_left_on_a_former_primary_is_dropped() -> Result<()> {
+    if postgres_version() < 17 {
+        return Ok(());
+    }
+    let (cluster, mut sql) = with_standby()?;
+    cluster.configure("store-1", "sync_replication_slots", "on")?;
+    cluster.kill(CONNECTOR)?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    cluster.kill("store-1")?;
+    std::fs::write(cluster.process("store-1")?.dir.join("data/standby.signal"), "")?;
+    cluster.restart("store-1")?;
+    let mut former = wait_for("the former primary", || cluster.sql_on("store-1"))?;
+    let slots = "SELECT count(*) FROM pg_replication_slots WHERE plugin = 'pgoutput'";
+    assert_eq!(former.value(slots)?, "1");
+    cluster.restart(CONNECTOR)?;
+    wait_until(&mut former, &format!("SELECT ({slots}) = 0"))
+}
+
+#[test]
 fn a_standby_that_is_dead_or_replaced_stops_no_search() -> Result<()> {
     let (cluster, mut sql) = with_standby()?;
     cluster.kill("store-2")?;

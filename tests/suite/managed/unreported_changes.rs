@@ -100,6 +100,26 @@ fn another_access_method_stops_searches_until_the_table_is_a_heap_again() -> Res
     there_and_back(&mut sql, "leaf")
 }
 
+/// A method with a handler of its own may take writes that are not decoded.
+#[test]
+fn a_table_that_has_passed_through_another_access_method_is_indexed_again() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    cluster.administrator("store-1")?.run(
+        "CREATE FUNCTION handler(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler';
+         CREATE ACCESS METHOD other TYPE TABLE HANDLER handler",
+    )?;
+    let mut sql = add_items(&cluster, 20)?;
+    sql.run("VACUUM FULL items")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    assert!(!cluster.log(CONNECTOR)?.contains("stale"));
+    sql.run("ALTER TABLE items SET ACCESS METHOD other; ALTER TABLE items SET ACCESS METHOD heap")?;
+    wait_for("a rebuild", || {
+        ensure!(builds(&cluster)? == 2);
+        Ok(())
+    })?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
 #[test]
 fn a_rebuild_mends_the_index_after_surgery() -> Result<()> {
     let cluster = Cluster::options().nodes(1).managed().start()?;

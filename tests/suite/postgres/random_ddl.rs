@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use snapdex_tests::{Cluster, Sql, seeds, sqlstate, wait_for};
 
-use super::views::expect_same_rows;
+use super::views::{expect_same_rows, expect_same_rows_as};
 
 const SCHEMA: &str = "
     CREATE TYPE grade AS ENUM ('a', 'b', 'c');
@@ -54,7 +54,6 @@ fn searches_agree_with_sql_during_random_migrations() -> Result<()> {
 }
 
 #[test]
-#[ignore = "some seeds rename a label between a search and its SQL, which two plain reads would show too"]
 fn so_do_the_connectors() -> Result<()> {
     let cluster = Cluster::options().nodes(1).managed().start()?;
     // No field can have the composite type.
@@ -78,11 +77,25 @@ fn check(cluster: &Cluster, indexes: &[&str]) -> Result<()> {
     Ok(())
 }
 
+/// SQL prints a label by its latest name, so one may be renamed between a search and the rest of its statement.
+/// Only the extension can keep that from happening. Beside the connector, the name is read at the snapshot.
+fn compare(cluster: &Cluster, sql: &mut Sql, index: &str) -> Result<()> {
+    if cluster.connector().is_none() {
+        return expect_same_rows(sql, index);
+    }
+    let label = "SELECT enumlabel FROM pg_enum WHERE hashoid(oid) = hashenum(grade) LIMIT 1";
+    expect_same_rows_as(
+        sql,
+        index,
+        &format!("to_jsonb(v) || jsonb_build_object('grade', ({label}))"),
+    )
+}
+
 /// The connector may refuse until it has rebuilt an index, but its first answer must be right.
 fn expect_exact(cluster: &Cluster, indexes: &[&str]) -> Result<()> {
     let mut sql = cluster.sql()?;
     indexes.iter().try_for_each(|index| {
-        wait_for("an answer", || match expect_same_rows(&mut sql, index) {
+        wait_for("an answer", || match compare(cluster, &mut sql, index) {
             Err(error) if cluster.connector().is_some() && is_conflict(cluster, &error) => {
                 Err(error)
             }
@@ -100,7 +113,7 @@ fn run_sessions(cluster: &Cluster, indexes: &[&str], seed: u64) -> Result<()> {
         let awaits_rebuilds =
             cluster.connector().is_some() && transactions == MIGRATIONS_PER_SESSION;
         (0..transactions).take_while(|_| !is_over.load(SeqCst)).try_for_each(|_| {
-            match run_transaction(&mut sql, indexes, random, draw) {
+            match run_transaction(cluster, &mut sql, indexes, random, draw) {
                 Err(error) if is_conflict(cluster, &error) => sql.run("ROLLBACK").map(drop)?,
                 outcome => outcome?,
             }
@@ -117,7 +130,13 @@ fn run_sessions(cluster: &Cluster, indexes: &[&str], seed: u64) -> Result<()> {
     })
 }
 
-fn run_transaction(sql: &mut Sql, indexes: &[&str], random: &mut StdRng, draw: Draw) -> Result<()> {
+fn run_transaction(
+    cluster: &Cluster,
+    sql: &mut Sql,
+    indexes: &[&str],
+    random: &mut StdRng,
+    draw: Draw,
+) -> Result<()> {
     let level = ["READ COMMITTED", "REPEATABLE READ"].choose(random).unwrap();
     let end = if random.random_ratio(1, 6) { "ROLLBACK" } else { "COMMIT" };
     let mut steps = vec![(format!("BEGIN ISOLATION LEVEL {level}; SAVEPOINT s"), None)];
@@ -133,7 +152,7 @@ fn run_transaction(sql: &mut Sql, indexes: &[&str], random: &mut StdRng, draw: D
 
     let outcome = steps.iter().try_for_each(|(statement, searched)| {
         sql.run(statement)?;
-        searched.map_or(Ok(()), |index| expect_same_rows(sql, index))
+        searched.map_or(Ok(()), |index| compare(cluster, sql, index))
     });
     outcome.with_context(|| format!("{steps:#?}"))
 }

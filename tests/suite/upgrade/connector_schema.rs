@@ -175,6 +175,24 @@ fn an_upgrade_from_format_10_fails_no_write_and_rebuilds_nothing() -> Result<()>
 }
 
 #[test]
+fn an_upgrade_keeps_a_revoked_function_revoked() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).managed().released(Release::Format10)?.start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE ROLE tenant; GRANT tenant TO postgres; GRANT CREATE ON SCHEMA public TO tenant;
+         REVOKE EXECUTE ON FUNCTION snapdex.rebuild_index(text, text) FROM PUBLIC;
+         SET ROLE tenant; CREATE TABLE t (id int PRIMARY KEY); SELECT snapdex.create_index('t')",
+    )?;
+    upgrade_members(&mut cluster)?;
+    wait_for("an answer", || sql.search("t", "{}"))?;
+    for call in ["rebuild_index('t')", "alter_index('t', '{}')"] {
+        let outcome = sql.run(&format!("SELECT snapdex.{call}"));
+        crate::postgres::assert_fails(outcome, "42501", "rebuild_index");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_upgrade_fences_the_tables_that_are_indexed_already() -> Result<()> {
     let options = Cluster::options().nodes(1).managed().standbys(1);
     let mut cluster = options.released(Release::Format9)?.start()?;

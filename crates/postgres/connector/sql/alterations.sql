@@ -65,6 +65,10 @@ DECLARE
     needs_no_build boolean;
     fault text;
 BEGIN
+    -- This can do nothing that rebuild_index cannot, so a REVOKE of that covers both.
+    IF NOT has_function_privilege(snapdex.caller(), 'snapdex.rebuild_index(text, text)', 'EXECUTE') THEN
+        RAISE insufficient_privilege USING MESSAGE = 'permission denied for function rebuild_index, which alter_index requires';
+    END IF;
     PERFORM snapdex.expect_owner(root), snapdex.expect_index(root), snapdex.lock_to_prepare(root);
     -- A rebuild that has been asked for must still be made, and then takes this body in.
     SELECT nullif(btrim(d.body, E' \t\r\n'), ''), i.request = accepted_request OR asked ? 'is_alteration'

@@ -13,16 +13,50 @@ CREATE OR REPLACE FUNCTION snapdex.cached_version(root oid, label oid) RETURNS t
         ELSE (SELECT string_agg(xmin::text, ' ') FROM pg_enum WHERE oid = label) END
 $$;
 
-CREATE OR REPLACE FUNCTION snapdex.follow_cached() RETURNS void LANGUAGE sql AS $$
+-- The other sessions' transactions in this database, including those that have written nothing.
+CREATE OR REPLACE FUNCTION snapdex.open_transactions() RETURNS TABLE (pid integer, virtual_id text) LANGUAGE sql AS $$
+    SELECT pg_stat_clear_snapshot();
+    SELECT pid, virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid)
+    WHERE locktype = 'virtualxid' AND mode = 'ExclusiveLock' AND granted AND datname = current_database() AND pid <> pg_backend_pid()
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.follow_cached() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    changed snapdex.cached[];
+BEGIN
     DELETE FROM snapdex.cached WHERE (relation, label) IN (
         SELECT relation, label FROM snapdex.cached
         WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) FOR UPDATE SKIP LOCKED);
+    DELETE FROM snapdex.earlier_transactions WHERE ctid IN (
+        SELECT ctid FROM snapdex.earlier_transactions
+        WHERE (pid, virtual_id) NOT IN (SELECT * FROM snapdex.open_transactions()) FOR UPDATE SKIP LOCKED);
 
-    UPDATE snapdex.cached SET version = snapdex.cached_version(relation, label), changed_before = clock_timestamp(),
-        earlier_writers = ARRAY(SELECT snapdex.full_id(unnest(snapdex.open_writers())))
-    WHERE (relation, label) IN (
-        SELECT relation, label FROM snapdex.cached WHERE version <> snapdex.cached_version(relation, label)
-        ORDER BY relation, label FOR UPDATE)
+    WITH updated AS (
+        UPDATE snapdex.cached c SET version = snapdex.cached_version(relation, label), changed_before = clock_timestamp(),
+            earlier_writers = ARRAY(SELECT snapdex.full_id(unnest(snapdex.open_writers())))
+        WHERE (relation, label) IN (
+            SELECT relation, label FROM snapdex.cached WHERE version <> snapdex.cached_version(relation, label)
+            ORDER BY relation, label FOR UPDATE)
+        RETURNING c
+    )
+    SELECT array_agg(c) INTO changed FROM updated;
+    IF changed IS NOT NULL THEN
+        INSERT INTO snapdex.earlier_transactions SELECT relation, label, pid, virtual_id FROM unnest(changed), snapdex.open_transactions();
+    END IF;
+END $$;
+
+-- Takes every open transaction for earlier than every change. Those of a standby that has been promoted have
+-- not been recorded, and nor have those that an earlier release knew by the clock.
+CREATE OR REPLACE FUNCTION snapdex.doubt_open_transactions() RETURNS void LANGUAGE sql AS $$
+    INSERT INTO snapdex.earlier_transactions
+    SELECT relation, label, pid, virtual_id FROM snapdex.cached, snapdex.open_transactions() WHERE changed_before IS NOT NULL
+$$;
+SELECT snapdex.doubt_open_transactions();
+
+-- The rows of snapdex.cached that were last seen to change after this transaction had begun.
+CREATE OR REPLACE FUNCTION snapdex.changed_meanwhile() RETURNS TABLE (relation oid, label oid) LANGUAGE sql STABLE AS $$
+    SELECT relation, label FROM snapdex.earlier_transactions WHERE CASE WHEN pid = pg_backend_pid()
+        THEN virtual_id = (SELECT virtualtransaction FROM pg_locks WHERE pid = pg_backend_pid() LIMIT 1) END
 $$;
 
 -- Records what is cached of a table, and returns the labels of these declared types. `labels.rs` uses those.
@@ -55,7 +89,8 @@ BEGIN
     RETURN ARRAY(
         SELECT DISTINCT relation::bigint FROM snapdex.cached c
         WHERE CASE WHEN label = 1 THEN false
-            WHEN changed_before > transaction_timestamp() OR version <> snapdex.cached_version(relation, label)
+            WHEN changed_before IS NOT NULL AND (relation, label) IN (SELECT * FROM snapdex.changed_meanwhile())
+                OR version <> snapdex.cached_version(relation, label)
             THEN label <> 0 OR EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = c.relation) END);
 END $$;
 
@@ -137,7 +172,7 @@ BEGIN
         SELECT FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
             LEFT JOIN snapdex.cached ON relation = t.oid AND label = 1
         WHERE t.oid = ANY (namesakes || root::oid) AND (
-            ARRAY[nspname, relname]::text[] <> snapdex.cached_name(t.oid) OR changed_before > transaction_timestamp()
+            ARRAY[nspname, relname]::text[] <> snapdex.cached_name(t.oid) OR (relation, label) IN (SELECT * FROM snapdex.changed_meanwhile())
             -- A transaction's own renaming has made it plan again, except for its cursors.
             OR version <> snapdex.cached_version(t.oid, 1)
                 AND (snapdex.has_searching_cursor() OR NOT (snapdex.is_own(n.xmin) OR snapdex.is_own(t.xmin))))

@@ -83,6 +83,12 @@ CREATE OR REPLACE FUNCTION snapdex.trusted_constraints(root oid, members oid[]) 
         AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = root AND attnotnull)
 $$;
 
+-- A text that differs once one of these tables has passed through another access method, whose writes may not be
+-- decoded. That gives it a new TOAST table, which VACUUM FULL and CLUSTER do not. Without one, only its file shows it.
+CREATE OR REPLACE FUNCTION snapdex.rewrites(members oid[]) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT string_agg(coalesce(nullif(reltoastrelid, 0), relfilenode)::text, ',' ORDER BY oid) FROM pg_class WHERE oid = ANY (members)
+$$;
+
 -- Each indexed table as the caller's snapshot sees it, with a fingerprint of all that can change its
 -- rows without a word from logical decoding. The connector compares only the columns that it maps.
 CREATE OR REPLACE FUNCTION snapdex.catalogue() RETURNS json
@@ -100,7 +106,9 @@ BEGIN
             'accepted_request', i.accepted_request,
             'accepted_mapping', i.accepted_mapping,
             'is_prepared', coalesce(m.membership = i.prepared AND m.has_old_rows, false),
-            'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity)),
+            'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity, CASE
+                WHEN EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND amhandler <> 'pg_catalog.heap_tableam_handler'::regproc)
+                THEN snapdex.rewrites(m.members) END)),
             'table_name', c.relname,
             'files', m.files,
             'checks', ARRAY(SELECT it FROM snapdex.trusted_constraints(c.oid, m.members) it ORDER BY 1),

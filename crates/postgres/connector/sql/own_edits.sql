@@ -184,7 +184,7 @@ BEGIN
                 WHEN m.is_written IS NOT TRUE AND keys IS NULL THEN NULL
                 WHEN m.is_written IS NOT TRUE THEN '"unlocked"'
                 WHEN m.lacks_triggers THEN '"untracked"'
-                WHEN m.is_changed THEN '"altered"'
+                WHEN m.is_changed THEN '"outdated"'
                 WHEN locks.marks <> num_nonnulls(notes) THEN '"reset"'
                 WHEN notes = 'full' OR row_count > 20000 THEN '"too_large"'
                 WHEN keys IS NULL THEN NULL

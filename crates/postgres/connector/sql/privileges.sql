@@ -61,5 +61,7 @@ GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
 GRANT SELECT ON snapdex.indexes, snapdex.request_details TO PUBLIC;
 GRANT SELECT (id, origin, columns) ON snapdex.definitions TO PUBLIC;
 DO $$ BEGIN
-    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', array_to_string(snapdex.public_functions()::oid[]::regprocedure[], ', '));
+    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', (
+        SELECT string_agg(it::regprocedure::text, ', ') FROM unnest(snapdex.public_functions()::oid[]) it
+        WHERE it <> ALL (current_setting('snapdex_edits.revoked')::oid[])));
 END $$;

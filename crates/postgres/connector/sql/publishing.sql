@@ -120,10 +120,10 @@ $$;
 CREATE OR REPLACE FUNCTION snapdex.lock_to_prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM snapdex.expect_indexable(root);
-    -- An empty partition that has joined an indexed table concerns none of that one's readers.
+    -- A partition that has joined an indexed table concerns only its own readers. It is locked when it is altered.
     PERFORM snapdex.lock_table(root, CASE WHEN EXISTS (
         SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
-            AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
+            AND (member = root OR NOT snapdex.is_marked(root))
     ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
 END $$;
 

@@ -42,6 +42,14 @@ BEGIN
     RETURN (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 1936613477) < share * holders / 2;
 END $$;
 
+CREATE OR REPLACE FUNCTION snapdex.expect_primary() RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    -- A standby's snapshot lists no running transactions.
+    IF pg_is_in_recovery() THEN
+        RAISE feature_not_supported USING MESSAGE = 'without the extension, only the primary can give a snapshot to search at';
+    END IF;
+END $$;
+
 -- Tells the connector, through the WAL, what a new token stands for. It is STABLE so that it has the
 -- calling statement's snapshot. `searched` is the table that the token may search through dblink.
 -- A writer can make `edits` up, which changes only what its own token sees.
@@ -61,10 +69,7 @@ DECLARE
     is_single_use boolean := searched IS NOT NULL AND lock IS NULL AND edits IS NULL
         AND current_setting('transaction_isolation') = 'read committed';
 BEGIN
-    -- There the snapshot lists no running transactions.
-    IF pg_is_in_recovery() THEN
-        RAISE feature_not_supported USING MESSAGE = 'without the extension, only the primary can give a snapshot to search at';
-    END IF;
+    PERFORM snapdex.expect_primary();
     -- A connector that has reconnected has written that row again, and needs the edits again.
     digest := encode(sha256(convert_to(
         coalesce(own || edits::text || (SELECT xmin::text FROM snapdex.installation), ''), 'UTF8')), 'hex');
@@ -282,7 +287,7 @@ BEGIN
     IF NOT snapdex.may_read(snapdex.caller(), root) THEN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', root);
     END IF;
-    PERFORM snapdex.expect_index(root), snapdex.expect_settled_name(root);
+    PERFORM snapdex.expect_index(root), snapdex.expect_primary(), snapdex.expect_settled_name(root);
     IF current_setting('transaction_isolation') = 'serializable'
         AND 'off' IN (current_setting('transaction_read_only'), current_setting('transaction_deferrable'))
     THEN

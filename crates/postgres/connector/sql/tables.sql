@@ -69,6 +69,7 @@ CREATE TABLE IF NOT EXISTS snapdex.new_leaves (
 
 -- The labels that each table's index reads, its partitions, whose `label` is 0, and its name, whose `label` is 1. See `cached.sql`.
 -- `earlier_writers` were open when `version` was first seen, and `changed_before` is that time if it replaced another.
+-- No clock is compared with it, since a clock can be set.
 CREATE TABLE IF NOT EXISTS snapdex.cached (
     relation oid,
     label oid,
@@ -76,6 +77,15 @@ CREATE TABLE IF NOT EXISTS snapdex.cached (
     earlier_writers bigint[] NOT NULL,
     changed_before timestamptz,
     PRIMARY KEY (relation, label)
+);
+
+-- The transactions that were open when a row of snapdex.cached was seen to have changed, until they end.
+-- None of them outlasts the server, so this is unlogged, and no publication has it.
+CREATE UNLOGGED TABLE IF NOT EXISTS snapdex.earlier_transactions (
+    relation oid NOT NULL,
+    label oid NOT NULL,
+    pid integer NOT NULL,
+    virtual_id text NOT NULL
 );
 
 -- What each index was last built from. It is written with the log, which must never wait for the

@@ -86,3 +86,35 @@ BEGIN
     END IF;
 EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN
 END $$;
+
+-- The function of an event trigger, which few roles may create. It fences the commands that have locked an indexed
+-- table or one of its partitions against writers, and those that may have renamed a label.
+CREATE OR REPLACE FUNCTION snapdex.fence_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF snapdex.is_timeline_accepted() THEN
+        RETURN;
+    ELSIF EXISTS (
+        SELECT FROM snapdex.indexes i WHERE TG_TAG = 'ALTER TYPE' AND snapdex.labels(i.relation) IS NOT NULL OR EXISTS (
+            SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')
+                AND (relation = i.relation OR relation IN (SELECT member FROM snapdex.members(i.relation))))
+    ) THEN
+        PERFORM snapdex.await_acceptance();
+    END IF;
+-- Our schema is being dropped piece by piece, as by pg_restore --clean.
+EXCEPTION WHEN undefined_function OR undefined_table THEN
+END $$;
+
+-- Creates or drops that trigger, if the role may.
+CREATE OR REPLACE FUNCTION snapdex.set_ddl_fence(is_wanted boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF is_wanted = EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'snapdex_fence') THEN
+        RETURN;
+    ELSIF is_wanted THEN
+        CREATE EVENT TRIGGER snapdex_fence ON ddl_command_end EXECUTE FUNCTION snapdex.fence_ddl();
+        ALTER EVENT TRIGGER snapdex_fence ENABLE ALWAYS;
+    ELSE
+        DROP EVENT TRIGGER snapdex_fence;
+    END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+END $$;

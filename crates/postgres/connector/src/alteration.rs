@@ -25,7 +25,12 @@ pub async fn altered_generation(
     let Some(serving) = serving.filter(|it| can_become(&it.capture, row, wanted)) else {
         return Ok(None);
     };
-    Ok((session.execute(IS_ALTERATION, &[&row.request]).await? > 0).then_some(serving))
+    Ok(is_alteration(session, row).await?.then_some(serving))
+}
+
+/// Whether the row's request is one of `alter_index`, with no rebuild before it.
+pub async fn is_alteration(session: &Session, row: &CatalogueRow) -> Result<bool> {
+    Ok(session.execute(IS_ALTERATION, &[&row.request]).await? > 0)
 }
 
 fn can_become(capture: &Capture, row: &CatalogueRow, wanted: &IndexDefinition) -> bool {

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use snapdex_link::Index;
 use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
+use tokio_postgres::error::SqlState;
 
 use crate::backfill::{self, RowsError};
 use crate::build_record::{record_failure, record_start};
@@ -22,7 +23,7 @@ use crate::labels::Labels;
 use crate::layout::Layout;
 use crate::login::Session;
 use crate::tenure::{Retirement, State, Step, Tenure};
-use crate::{alteration, restored_triggers};
+use crate::{alteration, preparation};
 
 /// How many tables are built at once.
 pub const MAX_BUILDS: usize = 2;
@@ -80,10 +81,7 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
         if generations.builds.contains_key(&table) || !generations.needs_build(&row) {
             return Ok(());
         }
-        generations.builds.insert(
-            table,
-            Build { began: Instant::now(), capture: None, backfill: None, awaited_writer: None },
-        );
+        generations.builds.insert(table, Build::new());
     }
     // A build that is overtaken by a change to its table is followed by another at once.
     let outcome = attempt(tenure, &mut row).await;
@@ -124,9 +122,8 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     session.batch_execute(TIMEOUTS).await?;
     record_start(&session, table).await?;
     if !row.is_prepared {
-        session.execute("SELECT snapdex.reinstate($1::oid)", &[&table]).await?;
-        restored_triggers::await_all(&session, table).await?;
-        session.execute("SELECT snapdex.prepare($1::oid)", &[&table]).await?;
+        preparation::prepare(tenure, &session, table).await?;
+        session.batch_execute(TIMEOUTS).await?;
     }
     session.execute("SELECT snapdex.mark_columns($1::oid)", &[&table]).await?;
     session.batch_execute(BEGIN).await?;
@@ -191,9 +188,7 @@ async fn fill(
     session.batch_execute(TIMEOUTS).await?;
 
     // The lock comes before the snapshot, because a rewrite hides rows from earlier snapshots.
-    let name = session.query_one("SELECT $1::oid::regclass::text", &[&table]).await?;
-    let lock = format!("{BEGIN}; LOCK TABLE {} IN ACCESS SHARE MODE", name.get::<_, &str>(0));
-    session.batch_execute(&lock).await?;
+    begin_and_lock(tenure, session, table).await?;
     let snapshot = session.query_one("SELECT pg_current_snapshot()::text", &[]).await?;
     let takeover = Instant::now() + TAKEOVER_PATIENCE;
     let pg_snapshot = crate::probe::read_snapshot(snapshot.get(0), None);
@@ -234,6 +229,30 @@ async fn fill(
         sleep(POLL_INTERVAL).await;
     }
     Ok(Some(backfill))
+}
+
+/// Begins the backfill's transaction.
+///
+/// A migration that is queued for the table comes first, and it may be waiting for a search in SQL. If that
+/// waited for this build, PostgreSQL could not see the deadlock. So no search waits while the lock is refused.
+async fn begin_and_lock(tenure: &Tenure, session: &Session, table: TableId) -> Result<()> {
+    loop {
+        let name = session.query_one("SELECT $1::oid::regclass::text", &[&table]).await?;
+        let name: &str = name.get(0);
+        let lock = format!(
+            "{BEGIN}; SET LOCAL lock_timeout = '100ms'; LOCK TABLE {name} IN ACCESS SHARE MODE; {TIMEOUTS}"
+        );
+        let outcome = session.batch_execute(&lock).await;
+        let is_refused =
+            outcome.as_ref().is_err_and(|it| it.code() == Some(&SqlState::LOCK_NOT_AVAILABLE));
+        tenure.state.lock().generations.build_mut(table).awaited_lock =
+            is_refused.then(|| "a migration".into());
+        if !is_refused {
+            return Ok(outcome?);
+        }
+        session.batch_execute("ROLLBACK").await?;
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Whether these are the tables that the session has locked, apart from our own and PostgreSQL's.

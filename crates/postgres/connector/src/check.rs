@@ -19,6 +19,9 @@ pub struct Finding {
     pub is_essential: bool,
 }
 
+/// How many standbys stream from the server.
+pub(crate) const STANDBYS: &str = "(SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)";
+
 /// A requirement, its SQL condition, and the remedy.
 type Check = (&'static str, &'static str, &'static str);
 
@@ -113,14 +116,13 @@ const OPTIONAL: [Check; 4] = [
     ),
     (
         "the connector would find a standby that is promoted",
-        "(SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) < $hosts",
+        "$standbys < $hosts",
         "a promoted standby takes no write to an indexed table until the connector reaches it, so name \
          every server as a host in --database, unless one name follows the primary",
     ),
     (
         "the slot survives a failover",
-        "NOT EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)
-            OR concat(current_setting('synchronized_standby_slots', true)) <> ''",
+        "$standbys = 0 OR concat(current_setting('synchronized_standby_slots', true)) <> ''",
         "a failover will rebuild every index, unless the server is 17 or later, names its standbys' \
          slots in synchronized_standby_slots, and they have sync_replication_slots = on",
     ),
@@ -229,7 +231,7 @@ async fn evaluate(
     let conditions = Vec::from_iter(checks.iter().map(|&(_, condition, _)| condition)).join(", ");
     let query =
         format!("SELECT quote_ident(current_user), quote_ident(current_database()), {conditions}");
-    let query = query.replace("$slot", SLOT_NAME);
+    let query = query.replace("$slot", SLOT_NAME).replace("$standbys", STANDBYS);
     let query = variables.iter().fold(query, |query, (name, value)| query.replace(name, value));
     let row = session.query_typed_one(&query, &[]).await?;
     let finding = |(at, &(requirement, _, remedy)): (usize, &Check)| {

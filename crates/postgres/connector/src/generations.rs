@@ -57,6 +57,20 @@ pub struct Build {
     pub backfill: Option<Snapshot>,
     /// The oldest open transaction that it is waiting for.
     pub awaited_writer: Option<Xid>,
+    /// Whose lock on the table it is waiting for. No search waits for it meanwhile.
+    pub awaited_lock: Option<String>,
+}
+
+impl Build {
+    pub fn new() -> Build {
+        Build {
+            began: Instant::now(),
+            capture: None,
+            backfill: None,
+            awaited_writer: None,
+            awaited_lock: None,
+        }
+    }
 }
 
 impl Generations {
@@ -69,12 +83,14 @@ impl Generations {
     pub fn waits(&self, latest: &Catalogue) -> impl Iterator<Item = String> {
         let slow = self.builds.iter().filter(|(_, it)| it.began.elapsed() >= AWAITED_BUILD_AGE);
         slow.filter_map(|(&table, build)| {
-            Some(format!(
-                "the build of index [{}] waits for transaction {} to end; see backend_xid in \
-                 pg_stat_activity, and pg_prepared_xacts",
-                latest.get(table)?.name,
-                build.awaited_writer?.0 as u32
-            ))
+            let wait = match &build.awaited_lock {
+                Some(holder) => format!("{holder} to release its table; see pg_locks"),
+                None => format!(
+                    "transaction {} to end; see backend_xid in pg_stat_activity, and pg_prepared_xacts",
+                    build.awaited_writer?.0 as u32
+                ),
+            };
+            Some(format!("the build of index [{}] waits for {wait}", latest.get(table)?.name))
         })
     }
 
@@ -137,7 +153,7 @@ impl Generations {
 
     fn awaited_build(&self, table: TableId) -> Option<&Build> {
         let build = self.builds.get(&table).filter(|it| it.began.elapsed() < AWAITED_BUILD_AGE);
-        build.filter(|_| !self.failures.contains_key(&table))
+        build.filter(|it| it.awaited_lock.is_none() && !self.failures.contains_key(&table))
     }
 
     /// One of the indexes that `snapshot` sees, as the nodes receive it. Unless the snapshot

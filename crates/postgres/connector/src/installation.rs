@@ -13,6 +13,7 @@ use crate::replication::{self, Lsn};
 use crate::spare_definitions::SpareDefinitions;
 
 const SCRIPT: &str = concat!(
+    include_str!("../sql/revoked_functions.sql"),
     include_str!("../sql/tables.sql"),
     include_str!("../sql/catalogue.sql"),
     include_str!("../sql/column_marks.sql"),
@@ -76,6 +77,8 @@ pub struct Slot {
     pub name: String,
     /// How far it has been confirmed, if it exists and can be read.
     pub confirmed: Option<Lsn>,
+    /// Whether PostgreSQL itself has copied it from a former primary.
+    is_synced: bool,
     /// The server's system identifier and timeline.
     pub server: (i64, u32),
 }
@@ -200,17 +203,27 @@ impl Slot {
                  WHERE slot_name = name AND plugin = 'pgoutput' AND database = current_database()
                     AND wal_status <> 'lost' AND NOT two_phase AND NOT temporary
                     AND to_jsonb(s) ->> 'invalidation_reason' IS NULL
-                    AND to_jsonb(s) ->> 'failover' IS DISTINCT FROM 'false')
+                    AND to_jsonb(s) ->> 'failover' IS DISTINCT FROM 'false'),
+                EXISTS (SELECT FROM pg_replication_slots s WHERE slot_name = name AND to_jsonb(s) ->> 'synced' = 'true')
              FROM pg_control_system(), {SLOT_NAME} slot (name)"
         );
         let row = session.query_one(&query, &[]).await?;
         let server = (row.get(1), row.get::<_, i32>(2) as u32);
-        Ok(Slot { name: row.get(0), confirmed: Lsn::of(&row, 3).ok(), server })
+        Ok(Slot {
+            name: row.get(0),
+            confirmed: Lsn::of(&row, 3).ok(),
+            is_synced: row.get(4),
+            server,
+        })
     }
 
-    /// Where a connector has left it [at rest](Lsn::at_rest), if one has.
-    pub fn resting_place(&self) -> Option<Lsn> {
-        self.confirmed.filter(|&confirmed| confirmed == confirmed.at_rest())
+    /// Where a connector has left it [at rest](Lsn::at_rest), if one has, given the server that the log `followed`.
+    ///
+    /// That vouches only for the WAL of that server. Another tool may have copied the slot to a standby which was
+    /// promoted before it had got so far. PostgreSQL's own copy is never ahead of its standby.
+    pub fn resting_place(&self, followed: (i64, u32)) -> Option<Lsn> {
+        let has_same_wal = self.server == followed || self.is_synced;
+        self.confirmed.filter(|&confirmed| has_same_wal && confirmed == confirmed.at_rest())
     }
 
     /// Whether it has every commit of this `system` after the position that has been `decoded`.

@@ -27,8 +27,13 @@ use crate::text_row::TextRow;
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TableEdits {
-    Rows { keys: TextTable, rows: TextTable },
+    Rows {
+        keys: TextTable,
+        rows: TextTable,
+    },
     Altered,
+    /// Another transaction has changed its partitions or its publication.
+    Outdated,
     Untracked,
     Unreadable,
     Unlocked,
@@ -184,6 +189,12 @@ impl TableEdits {
                 ErrorKind::Invalid,
                 "has altered, truncated or locked the table, or asked for a build of its index",
             ),
+            TableEdits::Outdated => {
+                return Err(ErrorKind::SnapshotClosed.because(
+                    "the table's partitions or its publication changed during this transaction, or \
+                     just before it; begin it again",
+                ));
+            }
             TableEdits::Untracked => (
                 ErrorKind::Invalid,
                 "has written to a table whose Snapdex triggers are not ENABLE ALWAYS, which \

@@ -36,6 +36,8 @@ pub struct Probe {
     pub held_locks: Vec<i32>,
     /// The ids of the database's prepared transactions.
     pub prepared: Vec<String>,
+    /// Whether a promoted standby would refuse DDL too.
+    pub has_ddl_fence: bool,
 }
 
 pub type ProbeRequest = (Vec<i32>, oneshot::Sender<Arc<Probe>>);
@@ -57,7 +59,8 @@ impl Prober {
             "SELECT pg_current_snapshot()::text, pg_current_wal_insert_lsn(), snapdex.catalogue()::text,
                 pg_current_wal_flush_lsn(), ARRAY(SELECT key FROM unnest($1::integer[]) key WHERE {}),
                 current_setting('synchronous_standby_names'),
-                ARRAY(SELECT transaction::text FROM pg_prepared_xacts WHERE database = current_database())
+                ARRAY(SELECT transaction::text FROM pg_prepared_xacts WHERE database = current_database()),
+                EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'snapdex_fence' AND evtenabled = 'A')
              FROM snapdex.installation",
             is_locked(TOKEN_LOCKS, "key"),
         );
@@ -83,6 +86,7 @@ impl Prober {
             flushed: Lsn::of(&row, 3)?,
             held_locks: row.get(4),
             prepared: row.get(6),
+            has_ddl_fence: row.get(7),
         }))
     }
 

@@ -32,7 +32,13 @@ pub struct Grant {
 impl Tenure {
     /// Waits until the latest snapshot has every commit that was acknowledged before this call.
     pub async fn refresh(&self) -> Result<(), DatabaseError> {
-        let probe = self.catch_up(Vec::new()).await?;
+        let has_ddl_fence = self.state.lock().latest.has_ddl_fence;
+        let asking = async { !has_ddl_fence && self.other_hosts.reports_promotion().await };
+        let (probe, is_succeeded) = tokio::join!(self.catch_up(Vec::new()), asking);
+        if is_succeeded {
+            return Err(DatabaseError::NotLeading);
+        }
+        let probe = probe?;
         self.other_hosts.expect_one_primary()?;
         self.settle_prepared(&probe).await?;
         self.await_placement(None, None).await;
@@ -72,17 +78,21 @@ impl Tenure {
                     }
                 }
             }
+            // The edits have only the columns that the snapshot's mapping reads.
+            let is_refused =
+                |table| grant.entry(table).is_some_and(|it| it.rewind_refusal.is_some());
+            let edited = catalogue.0.iter().filter(|row| edits.is_some() && !is_refused(row.table));
+            let captures = BTreeMap::from_iter(edited.filter_map(|row| {
+                let (capture, _) = state.generations.answering(row, &state.latest.catalogue)?;
+                Some((row.table, capture.clone()))
+            }));
             // A fresh search starts again if the backfill turns out to be later, but this one cannot.
             for row in &catalogue.0 {
                 if let Some((_, None)) = state.generations.answering(row, &state.latest.catalogue) {
                     grant.refuse(row.table, being_built(&row.name));
                 }
             }
-            let captures = catalogue.0.iter().filter(|_| edits.is_some()).filter_map(|row| {
-                let (capture, _) = state.generations.answering(row, &state.latest.catalogue)?;
-                Some((row.table, capture.clone()))
-            });
-            (grant, BTreeMap::from_iter(captures))
+            (grant, captures)
         };
         for table in outdated {
             let reason = "the table's partitions, labels or constraints changed during this \

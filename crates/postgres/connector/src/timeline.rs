@@ -11,13 +11,15 @@
 //! the old server lacks. Nodes confirm the epoch for each search without a token. So none that begins
 //! after the new server's first write is answered from the old one.
 //!
-//! `COMMIT PREPARED` fires no trigger. [`OtherHosts`](crate::hosts::OtherHosts) deals with that.
+//! `COMMIT PREPARED` fires no trigger, and DDL only one that few roles may create.
+//! [`OtherHosts`](crate::hosts::OtherHosts) deals with those.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::sleep;
 
+use crate::check::STANDBYS;
 use crate::login::Session;
 use crate::tenure::Tenure;
 
@@ -37,6 +39,20 @@ pub async fn is_accepted(session: &Session) -> Result<bool> {
 /// Lets it take them. No connector of another server may be able to supply a fresh snapshot.
 pub async fn accept(session: &Session) -> Result<()> {
     Ok(session.batch_execute("SELECT snapdex.accept_timeline()").await?)
+}
+
+/// Fences DDL too, once the server is known to have a standby. Not before, since only a superuser can
+/// restore a dump that has an event trigger.
+pub async fn fence_ddl(tenure: &Tenure) -> Result<()> {
+    let Tenure { shared_session: session, other_hosts, .. } = tenure;
+    let is_wanted = !other_hosts.is_old_primary_fenced;
+    while is_wanted
+        && !other_hosts.may_take_over_unnoticed()
+        && !session.query_one(&format!("SELECT {STANDBYS} > 0"), &[]).await?.get::<_, bool>(0)
+    {
+        sleep(RETRY_PAUSE).await;
+    }
+    Ok(session.execute("SELECT snapdex.set_ddl_fence($1)", &[&is_wanted]).await.map(drop)?)
 }
 
 /// Gives the trigger for `TRUNCATE` to the tables that an earlier release has prepared. It returns

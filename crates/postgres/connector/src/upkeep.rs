@@ -8,6 +8,7 @@ use snapdex_mvcc::{Horizon, Position};
 use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 use tokio::time::{sleep, timeout};
 
+use crate::alteration::is_alteration;
 use crate::installation::CALLED_ADDRESSES;
 use crate::replication::{Lsn, Sender};
 use crate::spare_definitions::SpareDefinitions;
@@ -86,7 +87,9 @@ pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
             let present = tenure.probe(Vec::new()).await?;
             let row = present.catalogue.get(table);
             if let Some(row) = row.filter(|it| it.matches(&built.capture.layout.fingerprint)) {
-                if built.capture.request == row.request {
+                if built.capture.request == row.request
+                    || is_alteration(&tenure.shared_session, row).await?
+                {
                     continue;
                 }
                 rebuild_waits = true;

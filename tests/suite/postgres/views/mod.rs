@@ -62,10 +62,15 @@ fn create_indexed_view(sql: &mut Sql, name: &str, query: &str, body: &str) -> Re
 
 /// Fails unless a search and a `SELECT` in one statement give the same rows.
 pub(crate) fn expect_same_rows(sql: &mut Sql, view: &str) -> Result<()> {
+    expect_same_rows_as(sql, view, "to_jsonb(v)")
+}
+
+/// The same, where `document` is an expression that prints the row `v`.
+pub(crate) fn expect_same_rows_as(sql: &mut Sql, view: &str, document: &str) -> Result<()> {
     let differences = sql.run(&format!(
         r#"WITH hits AS (SELECT hit::jsonb -> '_source'
                  FROM json_array_elements(snapdex.search('{view}', '{{"size": 10000}}') #> '{{hits,hits}}') hit),
-             selected AS (SELECT to_jsonb(v) FROM {view} v)
+             selected AS (SELECT {document} FROM {view} v)
          SELECT 'only in the index', * FROM (TABLE hits EXCEPT ALL TABLE selected) a
          UNION ALL SELECT 'only in the view', * FROM (TABLE selected EXCEPT ALL TABLE hits) b"#
     ))?;

@@ -36,6 +36,12 @@ impl Identity {
         })
     }
 
+    /// What the session of a standby says now. Searches wait for this, so it asks little.
+    pub async fn renew(self, session: &Session) -> Result<Identity> {
+        let is_standby = session.query_typed_one("SELECT pg_is_in_recovery()", &[]).await?.get(0);
+        if is_standby { Ok(self) } else { Identity::read(session).await }
+    }
+
     pub fn is_primary(self) -> bool {
         self.timeline.is_some()
     }

@@ -8,10 +8,12 @@ mod identity;
 mod other_hosts;
 mod watcher;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
 use snapdex_protocol::essential;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -26,6 +28,8 @@ pub struct Hosts {
     servers: Vec<Server>,
     /// One for each of the `servers`.
     sightings: watch::Sender<Vec<Sighting>>,
+    /// The hosts that have left a question unanswered, and have not been heard from since.
+    overdue: Arc<Mutex<BTreeSet<usize>>>,
     began: Instant,
     _watchers: JoinSet<()>,
 }
@@ -56,13 +60,18 @@ impl Hosts {
     pub fn watch(login: &Login) -> Hosts {
         let servers = login.servers().to_vec();
         let sightings = watch::Sender::new(vec![Sighting::FirstAttempt; servers.len()]);
+        let overdue = Arc::new(Mutex::new(BTreeSet::new()));
         let watchers = servers.iter().enumerate().map(|(place, server)| {
             let sightings = sightings.clone();
-            let publish = move |sighting| sightings.send_modify(|all| all[place] = sighting);
+            let overdue = overdue.clone();
+            let publish = move |sighting| {
+                overdue.lock().remove(&place);
+                sightings.send_modify(|all| all[place] = sighting);
+            };
             essential(watcher::watch(server.clone(), publish))
         });
         let _watchers = watchers.collect();
-        Hosts { servers, sightings, began: Instant::now(), _watchers }
+        Hosts { servers, sightings, overdue, began: Instant::now(), _watchers }
     }
 
     /// Each host, with what is known of it.
@@ -121,11 +130,23 @@ impl Hosts {
         match timeout_at(self.began + patience, settled).await.ok()? {
             // A primary's session can never say anything else, and an old primary is often silent.
             Sighting::Answered(identity, _) if identity.is_primary() => Some(identity),
-            Sighting::Answered(_, session) => {
-                timeout(patience, Identity::read(&session)).await.ok()?.ok()
+            Sighting::Answered(identity, session) => {
+                timeout(patience, identity.renew(&session)).await.ok()?.ok()
             }
             Sighting::FirstAttempt | Sighting::Failed(_) => None,
         }
+    }
+
+    /// The same, but a host that has gone silent keeps callers waiting only once.
+    async fn ask_unless_overdue(&self, place: usize, patience: Duration) -> Option<Identity> {
+        if self.overdue.lock().contains(&place) {
+            return None;
+        }
+        let answer = self.ask(place, patience).await;
+        if answer.is_none() {
+            self.overdue.lock().insert(place);
+        }
+        answer
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&[Sighting]) -> Option<T>) -> T {

@@ -4,6 +4,8 @@
 //! was prepared before, and no trigger can refuse that. So a search without a token that finds prepared
 //! transactions goes on only once they have ended, or every host has said that it is no successor.
 //!
+//! Unless an event trigger fences DDL, each such search also asks the hosts that are answering.
+//!
 //! A copy that becomes a primary without a new timeline is not fenced at all. Such searches are refused
 //! while one answers.
 
@@ -27,7 +29,7 @@ pub struct OtherHosts {
     hosts: Arc<Hosts>,
     primary: Primary,
     /// Whether a primary is known to stop before its standby is promoted.
-    is_old_primary_fenced: bool,
+    pub is_old_primary_fenced: bool,
     /// The prepared transactions for which a search was last refused.
     in_doubt: Mutex<Vec<String>>,
 }
@@ -52,6 +54,15 @@ impl OtherHosts {
     /// A host that does not say now that it is no successor.
     pub async fn possible_successor(&self) -> Option<String> {
         self.ask_all(ANSWER_TIMEOUT, |it| it.is_none_or(|it| self.is_successor(it))).await
+    }
+
+    /// Whether one of the hosts that have been answering says now that it has been promoted.
+    pub async fn reports_promotion(&self) -> bool {
+        if !self.may_take_over_unnoticed() {
+            return false;
+        }
+        let answers = self.places().map(|it| self.hosts.ask_unless_overdue(it, ANSWER_TIMEOUT));
+        join_all(answers).await.into_iter().flatten().any(|it| self.is_successor(it))
     }
 
     /// Fails if another primary takes writes to the indexed tables.

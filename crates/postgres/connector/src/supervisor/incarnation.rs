@@ -27,11 +27,14 @@ impl Supervisor {
         Slot::read(&log.session).await?.free(&log.session).await?;
         let slot = Slot::read(&log.session).await?;
         if log.is_original && log.state.decoded.is_some() {
-            log.state.decoded = log.state.decoded.max(slot.resting_place());
+            log.state.decoded = log.state.decoded.max(slot.resting_place(log.state.server));
         }
         let is_intact = slot.continues(log.state.server.0, log.state.decoded)
             && !failures.is_stuck_at(log.state.decoded);
         let has_moved = std::mem::replace(&mut log.state.server, slot.server) != slot.server;
+        if has_moved {
+            log.session.batch_execute("SELECT snapdex.doubt_open_transactions()").await?;
+        }
         if !is_intact {
             if log.state.decoded.take().is_some() {
                 tracing::error!(

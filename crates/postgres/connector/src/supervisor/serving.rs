@@ -100,6 +100,7 @@ impl Supervisor {
         spawn!(|it| upkeep::watch_server(&it, &slot_name, spare));
         spawn!(|it| upkeep::unblock_stream(&it));
         spawn!(|it| timeline::fence_prepared_tables(&it));
+        spawn!(|it| timeline::fence_ddl(&it));
         tasks.spawn(prober.run(probe_queue));
         tasks.spawn(probe::run_barriers(barrier_session, barrier_queue));
         {
