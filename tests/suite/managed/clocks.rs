@@ -17,10 +17,10 @@ fn only_the_transactions_from_before_an_attach_are_refused_whatever_the_clock_do
         reader.run("BEGIN; TABLE items")?;
         machines.set_clock("store-1", ahead_seconds)?;
         sql.run(&format!(
-            "CREATE TABLE items{id} (LIKE items); ALTER TABLE items ATTACH PARTITION items{id} FOR VALUES IN ({id}); {}",
-            insert(id, id)
+            "CREATE TABLE items{id} (LIKE items); ALTER TABLE items ATTACH PARTITION items{id} FOR VALUES IN ({id})"
         ))?;
         wait_until_exact(&cluster, &mut sql)?;
+        sql.run(&insert(id, id))?;
         await_upkeep(&mut sql)?;
         machines.set_clock("store-1", 0)?;
         assert_fails(reader.search("items", "{}"), "72000", "begin it again");
