@@ -1,11 +1,10 @@
-"""The connector cannot use TLS with a server whose certificate is self-signed, or has no extensions, though libpq can.
+"""The connector cannot use TLS with a server whose certificate has no extensions, though libpq can.
 
 Steps: the server gets a certificate from `openssl req -new -x509`, which is its own authority, and then one that an authority
 has signed with `openssl x509 -req` and no extensions. PostgreSQL's manual makes them so. (CONTROL=1 gives both
 basicConstraints=CA:FALSE.) psql and `snapdex check-database` get the same connection string.
 Expected: both connect.
-Got: psql does. The connector says "Other(OtherError(CaUsedAsEndEntity))" and "Other(OtherError(UnsupportedCertVersion))".
-Every other sslmode that encrypts is refused too, so the only way to connect is sslmode=disable.
+Got: psql does. The connector accepts the first, and refuses the second, which is of X.509 version 1.
 """
 import subprocess
 import time
