@@ -14,4 +14,4 @@ Our first fix opened the files anew for every read. The tester's script then cou
 
 **Test.** `a_segment_that_replaces_the_streamed_one_is_read_and_ends_no_report`.
 
-**Cost.** Four calls of `stat` and one more page for each read that has new WAL. A file that is really gone is noticed 2 s later.
+**Cost.** Four calls of `stat` and one more page for each read that has new WAL. A file that an operator has removed is noticed 2 s later.

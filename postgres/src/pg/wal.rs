@@ -186,6 +186,12 @@ pub fn timeline() -> Timeline {
 }
 
 impl Lsn {
+    /// Whether a checkpoint or a restartpoint has removed its segment since the server started.
+    fn is_removed(self) -> bool {
+        // SAFETY: it takes its own lock, and the size is set at startup.
+        unsafe { self.0 / pg_sys::wal_segment_size as u64 <= pg_sys::XLogGetLastRemovedSegno() }
+    }
+
     pub fn begins_segment(self) -> bool {
         // SAFETY: it is set at startup.
         self.0.is_multiple_of(unsafe { pg_sys::wal_segment_size } as u64)
@@ -267,6 +273,7 @@ impl WalReader {
             // A file that `pg_resetwal` or an operator has removed will never come back.
             pauses = pauses
                 .checked_sub(1)
+                .filter(|_| !self.next.is_removed())
                 .ok_or("a file of the WAL that the relay needs has been removed")?;
             std::thread::sleep(REPLACEMENT_PAUSE);
         }
