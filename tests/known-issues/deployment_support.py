@@ -69,10 +69,6 @@ class Site:
     def start_node(self, n, *flags):
         self.spawn(f"node-{n}", BINARY, "node", "--config", "snapdex.toml", "--name", f"node-{n}", "--memory", "512", "--cores", "2", *flags)
 
-    def start_nodes(self):
-        for n in self.nodes:
-            self.start_node(n)
-
     def settings(self, host):
         return {"shared_preload_libraries": "snapdex", "snapdex.cluster": "shop", "snapdex.secret_file": f"{self.dir}/pg-secret",
                 "snapdex.nodes": ",".join(f"node-{n}=10.0.0.{n}:9400" for n in (1, 2, 3)), "snapdex.store": f"db=10.0.0.{host}:9650",
@@ -137,7 +133,13 @@ class Site:
             return {it["address"] for it in (self.status().get("replication") or {}).get("standbys", []) if it["can_take_over"]}
         wait_for("the standbys", lambda: ready() >= {f"10.0.0.{it}:9650" for it in hosts}, seconds)
 
-    def create_table(self, rows=2000):
+    def set_up(self, rows=2000, **settings):
+        """Starts the nodes and a primary on host 11, and indexes the table `t`."""
+        for n in self.nodes:
+            self.start_node(n)
+        self.initdb(11, **settings)
+        self.pg_start(11)
+        self.wait_green()
         self.sql("CREATE EXTENSION IF NOT EXISTS snapdex")
         self.sql(f"CREATE TABLE t (id bigint PRIMARY KEY, w int, n int, v bigint); INSERT INTO t SELECT g, -1, 0, 100 FROM generate_series(1, {rows}) g")
         self.sql("SELECT snapdex.create_index('t')")

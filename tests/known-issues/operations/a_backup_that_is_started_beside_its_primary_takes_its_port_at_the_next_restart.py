@@ -10,11 +10,7 @@ from deployment_support import CONTROL, run
 
 
 def check(s):
-    s.start_nodes()
-    s.initdb(11)
-    s.pg_start(11)
-    s.wait_green()
-    s.create_table(100)
+    s.set_up(100)
     s.shell("pg_basebackup -h 10.0.0.11 --checkpoint=fast --pgdata side")
     s.sql("DELETE FROM t WHERE id > 10")
     own = "-c snapdex.store=db=10.0.0.11:9651" if CONTROL else ""

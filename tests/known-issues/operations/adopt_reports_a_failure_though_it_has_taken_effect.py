@@ -9,11 +9,7 @@ from deployment_support import CONTROL, run
 
 
 def check(s):
-    s.start_nodes()
-    s.initdb(11)
-    s.pg_start(11)
-    s.wait_green()
-    s.create_table()
+    s.set_up()
     s.shell("pg_basebackup -h 10.0.0.11 -c fast -D pg12")
     s.sql("DELETE FROM t WHERE id > 10")
     s.power_cut(11)

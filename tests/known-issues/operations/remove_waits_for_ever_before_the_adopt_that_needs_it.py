@@ -7,11 +7,7 @@ from deployment_support import CONTROL, run
 
 
 def check(s):
-    s.start_nodes()
-    s.initdb(11)
-    s.pg_start(11)
-    s.wait_green()
-    s.create_table()
+    s.set_up()
     s.shell("pg_basebackup -h 10.0.0.11 -c fast -D pg12")
     s.stop("node-1", 9)
     s.nodes.remove(1)

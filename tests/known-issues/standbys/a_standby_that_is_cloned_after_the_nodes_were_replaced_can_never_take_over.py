@@ -13,11 +13,7 @@ from harness import wait_for
 
 
 def check(s):
-    s.start_nodes()
-    s.initdb(11, wal_log_hints="on", wal_keep_size="200MB")
-    s.pg_start(11)
-    s.wait_green()
-    s.create_table()
+    s.set_up(wal_log_hints="on", wal_keep_size="200MB")
     s.clone(12)
     s.wait_standbys(12)
     if os.environ.get("AWAY"):
