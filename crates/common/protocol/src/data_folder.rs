@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Cluster, read_checksummed, write_atomically, write_checksummed};
 
 /// The version of the folder's layout.
-const FORMAT: u32 = 10;
+const FORMAT: u32 = 11;
 /// The earliest format that can be migrated.
 const OLDEST_FORMAT: u32 = 6;
 const IDENTITY: &str = "identity.json";
