@@ -45,9 +45,12 @@ in the history, at the commit that its page names. Many things have since been r
 - [Overload and hostile clients](overload.md)
 - [Large statements beside small ones](large-statements.md)
 - [What grew with the number of nodes](many-nodes.md)
+- [Signs of life never wait behind data](signs-of-life.md)
+- [Bulk work waits for the replicas' debt](replica-debt.md)
 
 **Storage and search**
 
+- [Bodies that say nothing](bodies-that-say-nothing.md)
 - [The segment format](segment-format.md)
 - [The tail, and the bitmap of a view](tail.md)
 - [What building and writing cost a replica](what-a-replica-costs.md)
@@ -99,6 +102,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Parallel builds, and capture in bulk](parallel-builds.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [A failover without a rebuild](failover.md)
+- [One watcher says who the primary is](connector-host-watcher.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 
 **Checks and measurements**
@@ -122,6 +126,7 @@ in the history, at the commit that its page names. Many things have since been r
 - Every run before `86db9f1a`: [the benchmarks](benchmark-runs.md), and [those on many machines](scaling-runs.md)
 - [Bugs that fault checks found](bugs-found.md)
 - [Long runs of the checks before `86db9f1a`](check-runs.md), and [a verdict on each promise](promise-verdicts.md)
+- [Three independent checks of cb9dfb1e](check-of-cb9dfb1e.md)
 - [An independent check of keys, restarts and the shorter commit path](check-of-keys-and-restarts.md)
 - [What epochs, the block cache and the new types cost together](cost-of-epochs-and-blocks.md)
 - [Independent checks of the fixes since `0a4003d0`](check-after-0a4003d0.md), and [what those fixes cost](cost-of-one-primary.md)

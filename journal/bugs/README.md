@@ -7,6 +7,20 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Lost commits
 
+- [A failed primary that was restored from its backup took writes beside its successor](restored-backup-wrote-beside-its-successor.md) **(partly fixed)**
+- [A query that was `null` matched every row](null-query-matched-every-row.md)
+- [`ids` missed a `char(n)`, an address or a `citext` as SQL spells it](ids-misses-a-key-that-is-spelt-as-sql-gives-it.md)
+- [A drain under writes copied shards more than once](drain-copied-shards-twice.md)
+- [A deposed primary acknowledged writes while a catalogue was locked](deposed-primary-wrote-beside-a-locked-catalogue.md)
+- [`_id:>5` in a query string matched nothing](comparison-on-id-matched-nothing.md)
+- [A comment could swallow a query](comment-swallowed-the-body.md)
+- [An old primary acknowledges commits until its promoted standby reaches most voters, and they are then lost](an-old-primary-acknowledges-commits-until-its-successor-reaches-the-nodes.md) **(open)**
+- [`adopt` without `--accept-loss` takes a server that lacks the last 100 ms of commits](adopt-gives-up-an-acknowledged-commit-without-accept-loss.md) **(open)**
+- [The connector forgets an index's definition if its table is restored from an older dump, or over a minute after its drop](a-table-that-is-restored-from-an-older-dump-loses-its-index.md) **(open)**
+- [A primary that is restored from its backup, and reaches no node, takes indexed writes beside its successor](a-restored-primary-that-reaches-no-node-takes-writes-beside-its-successor.md) **(open)**
+- [A restore of the stand-in gives up the last 100 ms of commits without asking](a-restore-of-the-stand-in-gives-up-a-last-commit-without-asking.md) **(open)**
+- [A failover to an asynchronous standby loses acknowledged commits, as without Snapdex](a-failover-to-an-asynchronous-standby-loses-commits.md) **(open)**
+- [With the connector and `synchronous_commit = off`, a crash loses acknowledged commits](a-crash-loses-commits-that-were-not-synchronous.md) **(open)**
 - [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(open)**
 - [The demo's editor overwrote a committed change](demo-editor-overwrote-a-commit.md)
 - [A retried `COMMIT PREPARED` lost rows from the index beside a short disk](retried-commit-prepared-lost-rows.md)
@@ -61,10 +75,33 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [An enum or an address is ordered by its text in `_id` and between tied buckets](tied-buckets-of-an-enum-are-ordered-by-their-text.md) **(open)**
+- [Searches missed the writes of a standby that was restarted as a primary](standby-restarted-as-a-primary-was-missed.md) **(partly fixed)**
+- [A standby's search missed commits after a segment came from the archive](standby-read-a-replaced-segment.md)
+- [Searches of an old primary missed DDL on its promoted standby](searches-missed-ddl-on-a-promoted-standby.md) **(partly fixed)**
+- [Under the connector, a renamed table took over another index's alias](renamed-table-took-over-an-alias.md)
+- [A plain column's value that was no place vanished without a trace](point-vanished-without-a-trace.md)
+- [Load changed the hits of a `hybrid` in `snapdex.hits`](load-changed-the-depth-of-a-hybrid.md)
+- [A named or inner `knn` missed the `filter` of its `hybrid`](knn-missed-the-filter-of-its-hybrid.md)
+- [A `jsonb` body gave other answers than its text](jsonb-body-changed-answers.md)
+- [An inferred keyword missed texts of over 256 characters](inferred-keyword-missed-long-texts.md)
+- [The Django example paged before it filtered](django-example-paged-before-it-filtered.md)
+- [A slot that was copied to a lagging standby made the connector skip commits](copied-slot-skipped-commits.md)
+- [The connector's search answered from before the migration that it had waited for](connectors-search-missed-rows-after-a-swap.md)
+- [The connector told earlier transactions by the server's clock](connector-compared-wall-clocks.md)
+- [`snapdex.hits` of a collapsed `hybrid` lacked groups](collapsed-hybrid-lacked-groups.md)
+- [`bucket_sort` and `copy_to` ordered an enum by its text](bucket-sort-ordered-enums-by-text.md)
+- [`boosting` doubled the scores of pins and of wrapped functions](boosting-doubled-pins.md)
+- [An inferred mapping makes a bare `numeric` a `double`, so ranges and sums can differ from SQL's](an-inferred-mapping-rounds-a-bare-numeric.md) **(open)**
+- [A view's index prints times in UTC and reads zones' abbreviations by `Default`, whatever the session's settings](a-views-index-prints-times-in-utc-whatever-the-sessions-zone.md) **(open)**
+- [Sorts and buckets' keys go by bytes in a database with a language's collation, which is the usual kind](a-sort-goes-by-bytes-in-a-database-with-a-languages-collation.md) **(open)**
+- [With the connector, a row that `pg_surgery` removes stays in the index](a-row-that-pg-surgery-removes-stays-in-the-index.md) **(open)**
+- [For a date inside JSON, the number 1999 is a year in a row and milliseconds in a request](a-number-is-a-year-in-a-row-and-milliseconds-in-a-request.md) **(open)**
+- [A value inside JSON is cut or rounded to fit its field, and `_ignored` does not list it](a-fraction-inside-json-is-cut-without-a-trace.md) **(open)**
 - [Two rows with one key had no order if `_source` was left out](tied-rows-without-source-had-no-order.md)
 - [Ranges and sorts of enums, addresses and collated texts differed from SQL's](orders-differed-from-sql.md)
 - [Under the connector, a migration came between a search and the rest of its statement](connectors-search-took-no-lock.md)
-- [The connector did not notice `SET ACCESS METHOD`](connector-missed-an-access-method.md) (partly fixed)
+- [The connector did not notice `SET ACCESS METHOD`](connector-missed-an-access-method.md)
 - [The connector tells a cursor's fetch by its text](connector-tells-a-cursor-by-its-text.md)
 - [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
 - [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md)
@@ -199,6 +236,15 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Open doors
 
+- [A rebuild that added a field showed the columns that `_source` excluded](rebuild-showed-excluded-columns.md)
+- [A misspelt name in `_source.excludes` was accepted](misspelt-exclusion-was-accepted.md)
+- [`/metrics` counted a row-secured table's rows for anybody](metrics-counted-secured-rows.md)
+- [No mapping could hide one member of a JSON column](json-member-could-not-be-hidden.md)
+- [The connector's upgrade undid a `REVOKE`](connectors-upgrade-undid-a-revoke.md)
+- [The changelog's query missed indexes that had been widened](changelog-missed-widened-indexes.md)
+- [`alter_index` let a role past an earlier `REVOKE`](alter-index-passed-a-revoke.md)
+- [A column in `_source.excludes` still shows in sorts, aggregations and `collapse`](a-sort-shows-a-column-that-source-excludes.md) **(open)**
+- [With the connector, a `--schema-only` restore undoes a narrower body that was given while the connector was down](a-schema-only-restore-undoes-a-narrower-body-that-the-connector-never-saw.md) **(open)**
 - [A rebuild with only settings published every column](rebuild-published-private-columns.md)
 - [Two partial mappings showed private columns](partial-mappings-showed-columns.md)
 - [The connector's replication connection ignored `channel_binding=require`](replication-ignored-channel-binding.md)
@@ -243,6 +289,12 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Crashes
 
+- [Each `top_hits` and each `_name` kept a copy of the query](top-hits-copied-the-query.md)
+- [Searches with a seller's token each built an overlay of their own](searches-built-private-overlays.md)
+- [A plain SQL report made every node grow with each commit](plain-report-grew-every-node.md) **(partly fixed)**
+- [One search after inserting long keys took several times a node's memory](overlay-held-inserted-keys.md)
+- [Many clients that accept gzip took a small node past its memory](gzip-encoders-were-not-counted.md)
+- [While a long `READ COMMITTED` statement runs, every node grows with each commit, without bound](a-long-statement-takes-every-node-past-its-memory.md) **(open)**
 - [A node passed its memory limit on an overloaded machine](late-governor-let-a-node-pass-its-limit.md)
 - [A flipped bit in a log's header crashed its member at every start](flipped-alignment-crashed-a-start.md)
 - [The bodies of searches from SQL waited in a queue without being charged](bodies-of-sql-searches-were-not-charged.md)
@@ -300,6 +352,45 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
+- [Two searches in one statement can take over 30 s after a bulk load, until the table is analysed](two-searches-in-one-statement-hang-after-a-bulk-load.md) **(open)**
+- [`top_hits` looked up every id again for each bucket](top-hits-looked-up-every-id.md)
+- [The database loses nodes that came back empty at new addresses, at its next restart](the-database-loses-nodes-that-came-back-empty-at-new-addresses.md) **(open)**
+- [A successor refused writes while the connector dialled the dead primary](successor-waited-while-the-connector-dialled.md)
+- [A successor that failed the connector's check took no write](successor-that-failed-a-check-took-no-write.md)
+- [A successor behind the primary's name took no write while the old primary lived](successor-behind-one-name-took-no-write.md)
+- [Stores that are given new addresses for all the nodes, and start before any of them, can split between two clusters](stores-that-start-before-any-node-split-between-two-clusters.md) **(open)**
+- [A node that was slow to index failed builds and writes](slow-indexing-failed-writes.md)
+- [In an overload, searches that used to be cheap pass admission control, and queue for seconds](searches-that-used-to-be-cheap-pass-admission-and-queue-for-seconds.md) **(open)**
+- [A search, the build that it waited for and a migration deadlocked](search-build-and-migration-deadlocked.md)
+- [A node that returned led before it had caught up, and commits failed](returning-node-led-before-catching-up.md)
+- [`snapdex remove`, run before `adopt` as the manual says, waits for ever](remove-waits-for-ever-before-the-adopt-that-needs-it.md) **(open)**
+- [After a crash, older minor releases of PostgreSQL were said to lack commits](relay-stuck-at-a-record-that-a-crash-cut.md)
+- [A rebuilt index took over before its merges, and shoppers were refused](rebuild-took-over-before-its-merges.md)
+- [A promotion while the standby's worker was away cost a rebuild at `COMMIT PREPARED`](promotion-missed-a-prepared-transactions-spool.md)
+- [`pg_repack` of a view's table aborts plain inserts in a deadlock](pg-repack-of-a-views-table-aborts-plain-inserts-in-a-deadlock.md) **(open)**
+- [`pg_repack` locks out a table's readers and writers for a whole rebuild](pg-repack-locks-out-readers-and-writers-for-a-whole-rebuild.md) **(open)**
+- [One large row stopped its shard for good on a slow network](one-large-row-stopped-its-shard.md)
+- [Each index with a long list of synonyms adds a quarter of a second to every election or restart of the database](lists-of-synonyms-stop-all-commits-after-each-election.md) **(open)**
+- [Health is green before the replicas that `alter_index` adds exist](health-is-green-before-the-added-replicas-exist.md) **(open)**
+- [A copy that was restored without privileges refused the application's writes](copy-without-privileges-refused-writes.md)
+- [A connector that waited on the old primary missed the promotion](connector-waited-on-the-old-primary.md)
+- [After `ATTACH PARTITION` beside a long reader, the connector stalled the table again and again](connector-queued-for-a-whole-table.md)
+- [While the database is cut off from two voters of three, commits go on at a twentieth of their rate](commits-slow-down-while-the-database-is-cut-off-from-two-voters.md) **(open)**
+- [A bulk update over a slow link took its shards down](bulk-update-took-its-shards-down.md)
+- [Sellers' bulk edits put the replicas ever further behind, and no search was answered](bulk-edits-outran-the-replicas.md)
+- [A build over a slow link deposed the store that was building](build-deposed-the-leading-store.md)
+- [`alter_index` of several tables passes the limit on replicas, so that nobody can build an index](alter-index-of-several-tables-passes-the-limit-on-replicas.md) **(open)**
+- [A starved node's 503 on `GET /` turns away clients that read its version first, and fails liveness checks](a-starved-node-turns-away-clients-that-read-its-version-first.md) **(open)**
+- [A standby that was cloned, rewound or stopped while all the nodes were replaced can never take over, unless it gets a new `snapdex.nodes`](a-standby-that-is-cloned-after-the-nodes-were-replaced-can-never-take-over.md) **(open)**
+- [A standby never learns that all the nodes have moved, though the status says that it can take over](a-standby-never-learns-that-the-nodes-have-moved.md) **(open)**
+- [A quick search can time out while it builds a commoner term's summary](a-small-search-times-out-building-another-terms-summary.md) **(open)**
+- [While a long statement runs, or a standby is down, the searches of a view with a busy shared row all time out, and its disks fill](a-plain-report-stops-the-searches-of-a-view-with-a-busy-shared-row.md) **(open)**
+- [A node that is out of file descriptors sleeps in every larger search](a-node-out-of-files-sleeps-in-every-larger-search.md) **(open)**
+- [A shard's leader that is cut off from the database and from one peer stops all commits, if the other peer is cut off from the database too](a-half-cut-leader-and-one-more-bad-link-stop-everything.md) **(open)**
+- [A full dump with a materialized view over a search cannot be restored](a-dump-with-a-materialized-report-cannot-be-restored.md) **(open)**
+- [A drain never ends if an index's replicas are raised meanwhile](a-drain-never-ends-if-replicas-are-raised-meanwhile.md) **(open)**
+- [A distant database never got its epoch back after a restart](a-distant-database-never-gets-its-epoch-back-after-a-restart.md)
+- [A backup that is started on the primary's host takes the primary's `snapdex.store` at its next restart, which stops indexed writes and searches](a-backup-that-is-started-beside-its-primary-takes-its-port-at-the-next-restart.md) **(open)**
 - [The map's leader gave way to a lost history, and then confirmed nothing](map-leader-gave-way-to-a-lost-history.md)
 - [A power cut made the stores forget that they had been restored](power-cut-made-the-stores-forget-a-restore.md)
 - [A promoted standby that could not reach the map's leader never got the epoch](promoted-standby-cannot-reach-the-maps-leader.md)
@@ -478,6 +569,26 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [A writer's search got 22023 for another transaction's change](writer-was-blamed-for-anothers-change.md)
+- [With the connector, on PostgreSQL 15.20, widening an unmapped column costs a rebuild](widening-an-unmapped-column-rebuilds-the-index-on-postgresql-15-20.md) **(open)**
+- [`wait_for_index` repeated an old error](wait-for-index-repeated-an-old-error.md)
+- [`verify` and `rebuild` need `DATABASE.TABLE` for a table outside `snapdex.database`, and do not say so](verify-and-rebuild-do-not-find-a-table-of-another-database.md) **(open)**
+- [The refusal of a migration advises `drop_index`, where `rebuild_index` would avoid an outage](the-refusal-of-a-migration-advises-a-needless-outage.md) **(open)**
+- [The top products by a sum of doubles were refused on idle nodes](sums-of-doubles-outgrew-a-round.md)
+- [The slot that was left on a former primary kept it from being synchronised](slot-on-a-former-primary-was-not-synchronised.md)
+- [The connector refused the certificates of PostgreSQL's manual](self-signed-database-certificate-was-refused.md) **(partly fixed)**
+- [Searches that fail with a scoped key are in no metric, so their alert cannot fire](searches-that-fail-with-a-scoped-key-are-in-no-metric.md) **(open)**
+- [Planning `snapdex.hits` computes its body, which can fail a statement that would never have made the call](planning-hits-computes-a-body-that-the-statement-never-uses.md) **(open)**
+- [`snapdex.hits` worked out names and inner hits that it never returns](hits-worked-out-names.md)
+- [`snapdex.hits` with 16 sort keys is refused once it has over 10,000 matches](hits-with-sixteen-sort-keys-fail-at-the-second-page.md) **(open)**
+- [Health called an index lost just after it had been built](health-called-a-new-index-lost.md)
+- [The connector went to another server than `psql`](connector-went-to-another-server-than-psql.md)
+- [A restore failed on a trigger that the connector had added](connector-added-a-restores-triggers.md)
+- [`alter_index` beside a shard that was down cost a rebuild](alter-index-beside-a-dead-shard-cost-a-rebuild.md)
+- [`adopt` can report a failure though it has taken effect](adopt-reports-a-failure-though-it-has-taken-effect.md) **(open)**
+- [An open `GRANT` on a column fails a build at its end](a-grant-on-a-column-fails-a-build-at-its-end.md) **(open)**
+- [With the connector, a `GRANT` of a column that has just been added can fail with XX000](a-grant-of-a-new-column-fails-when-the-connector-marks-it.md) **(open)**
+- [With the connector, one `UPDATE` by two searches is refused for the rows that it has changed itself, past 20,000](a-bulk-edit-by-two-searches-is-refused-for-its-own-changes.md) **(open)**
 - [Searches that waited for a dead shard overloaded the healthy ones](searches-of-a-dead-shard-overloaded-the-others.md)
 - [Losing one node turned health red, and the status advised `vouch`](lost-node-turned-health-red.md)
 - [A retired column's names count against its successor](retired-column-counts-against-its-successor.md)
@@ -641,6 +752,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Faults of tests
 
+- [The promise checker lacked its selects at pins when it was starved](test-checker-lacked-selects-at-pins.md)
 - [The comparison with the scan took a documented refusal for a failure](test-paged-on-from-tied-rows.md)
 - [The comparison with SQL expected an answer that the connector now refuses](test-began-its-reader-before-a-partition-changed.md)
 - [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md)
