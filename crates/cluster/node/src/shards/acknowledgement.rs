@@ -8,9 +8,13 @@
 //!
 //! Nothing here keeps a link from outrunning the index. It asks for that separately, with
 //! [`AwaitIndexing`](snapdex_protocol::to_node::AwaitIndexing).
+//!
+//! A replica that has [lost the feed](super::feed_silence) is not slow, but stopped. Its shard must then
+//! stop too, or the database would have to keep ever more of the feed for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +31,8 @@ use super::published_state::PublishedReplicaState;
 
 /// How long a batch waits for the headers before it, or for the replica, until the log is read.
 const READ_DELAY: Duration = Duration::from_millis(20);
+/// This much is still acknowledged while the replica waits for the feed: some thousands of small commits.
+const MAX_BYTES_WITHOUT_FEED: usize = 1 << 20;
 /// Decoding gives the network's thread back after this much.
 const BYTES_PER_YIELD: usize = 32 << 10;
 
@@ -39,6 +45,7 @@ pub struct Acknowledger {
     position: watch::Sender<StreamPosition>,
     /// One read of the log serves all the batches that wait.
     reading: Arc<Mutex<()>>,
+    bytes_without_feed: Arc<AtomicUsize>,
 }
 
 /// The stream's progress as of some committed entry, which the replica may not have applied yet.
@@ -66,8 +73,8 @@ impl Acknowledger {
         published: watch::Receiver<PublishedReplicaState>,
         waker: ReplicaWaker,
     ) -> Acknowledger {
-        let (position, reading) = Default::default();
-        Acknowledger { group, published, waker, position, reading }
+        let (position, reading, bytes_without_feed) = Default::default();
+        Acknowledger { group, published, waker, position, reading, bytes_without_feed }
     }
 
     /// Waits until the `proposed` batch is committed, and returns the stream's resulting serial.
@@ -78,7 +85,9 @@ impl Acknowledger {
     ) -> Result<(AppliedSerial, LogEntryId), NotLeader> {
         let header = async { Ok(BatchHeader::of(&batch).await) };
         let (logged, header) = tokio::try_join!(biased; proposed, header)?;
+        let bytes = batch.len();
         drop(batch);
+        self.await_feed(bytes).await?;
         self.record(logged.term, Some((logged.index, header)));
 
         let mut position = self.position.subscribe();
@@ -93,6 +102,20 @@ impl Acknowledger {
             never = self.fill_gaps(logged) => never,
         };
         applied.map(|applied| (applied, logged)).ok_or_else(NotLeader::default)
+    }
+
+    /// Counts a batch of this size, and waits for the feed if too many have come without it.
+    async fn await_feed(&self, bytes: usize) -> Result<(), NotLeader> {
+        if !self.published.borrow().waits_for_feed {
+            self.bytes_without_feed.store(0, Relaxed);
+        } else if self.bytes_without_feed.fetch_add(bytes, Relaxed) >= MAX_BYTES_WITHOUT_FEED {
+            let mut published = self.published.clone();
+            published
+                .wait_for(|now| !now.waits_for_feed)
+                .await
+                .map_err(|_| NotLeader::default())?;
+        }
+        Ok(())
     }
 
     /// Takes in what the replica has applied, and an entry that is known to be committed in `term`.

@@ -16,6 +16,8 @@ pub struct PublishedReplicaState {
     pub is_cleaning: bool,
     /// Whether it needs feed that is no longer kept.
     pub lacks_feed: bool,
+    /// Whether it applies no more of its log until it hears from the feed.
+    pub waits_for_feed: bool,
     pub lacks_room: Option<LackOfRoom>,
     /// There is some while a checkpoint or a merge is running, or waiting for its turn.
     pub backlog: Backlog,
@@ -47,6 +49,7 @@ impl PublishedReplicaState {
             durable_position,
             is_cleaning: replica.is_cleaning(),
             lacks_feed: replica.received() < feed_trimmed,
+            waits_for_feed: false,
             lacks_room: None,
             backlog: Backlog::None,
             cleanup_phase,

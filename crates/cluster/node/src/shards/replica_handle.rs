@@ -104,7 +104,7 @@ impl ReplicaHandle {
         }
         let is_held_up = self.is_held_up();
         let now = self.published.borrow();
-        (!is_held_up).then_some((now.stream, now.backlog))
+        (!is_held_up && !now.waits_for_feed).then_some((now.stream, now.backlog))
     }
 
     /// What the database has shown about this replica since it was opened.

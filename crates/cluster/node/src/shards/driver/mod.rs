@@ -380,6 +380,7 @@ impl ReplicaDriver {
             self.cleanup_phase,
             self.feed_trimmed,
         );
+        state.waits_for_feed = self.waits_for_feed();
         state.lacks_room = self.node.room.lacks;
         if !self.jobs.is_empty() {
             state.backlog =
