@@ -7,6 +7,7 @@ mod from_format_7;
 mod from_format_8;
 mod json_values;
 mod keys;
+mod lax_bodies;
 mod pins;
 mod stores_of_format_6;
 mod views_of_format_8;
