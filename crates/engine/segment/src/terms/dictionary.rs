@@ -333,7 +333,7 @@ impl<'a> TermDictionary<'a> {
         terms.prefetch_lists(ordinals);
     }
 
-    /// How much of a file is pinned by reading a term's [source](Self::source).
+    /// How much of a file may be pinned by reading a term's [source](Self::source).
     #[inline]
     pub(crate) fn source_bytes(&self, ordinal: Ordinal) -> Result<usize, ReadError> {
         match self.index {
@@ -347,7 +347,7 @@ impl<'a> TermDictionary<'a> {
     pub(crate) fn source(&self, ordinal: Ordinal) -> Result<PostingSource<'a>, ReadError> {
         Ok(match self.index {
             TermIndex::Growing(terms) => PostingSource::growing(terms.occurrences(ordinal).1),
-            TermIndex::Sealed { lists, .. } => PostingSource::sealed(lists.open(ordinal.index())?),
+            TermIndex::Sealed { lists, .. } => lists.source(ordinal.index())?,
         })
     }
 }

@@ -193,6 +193,7 @@ impl<'a> PostingsMerger<'a> {
             return Ok(false);
         }
         self.writer.finish(&self.batch, &self.runs, |piece| lists.write(piece))?;
+        self.runs.check()?;
         lists.end_string();
         Ok(true)
     }

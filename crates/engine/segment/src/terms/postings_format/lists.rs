@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{PADDING_BYTES, PostingsReader, split_flags_and_size, split_varint};
+use super::{PADDING_BYTES, PostingSource, PostingsReader, split_flags_and_size, split_varint};
 use crate::block_cache::{BlockSet, Bytes};
 use crate::column::StringArray;
 use crate::error::ReadError;
@@ -28,6 +28,20 @@ impl<'a> PostingLists<'a> {
         let list = self.onwards(index)?;
         let bytes = if list.is_paged() { list.get(self.needed(index, list)?)? } else { list.plain };
         Ok(PostingsReader::new(bytes, list))
+    }
+
+    /// Opens a list for a merge, which reads long runs of positions without pinning them.
+    #[inline]
+    pub(in crate::terms) fn source(&self, index: usize) -> Result<PostingSource<'a>, ReadError> {
+        let list = self.onwards(index)?;
+        // The docs and frequencies of one block fit a short list, and so do positions that are pinned.
+        let is_one_long_block = list.is_paged()
+            && self.size_bytes(index)? > SHORT_LIST_BYTES
+            && self.doc_count(index)? as usize <= BLOCK_DOCS;
+        Ok(PostingSource::sealed(match is_one_long_block {
+            true => PostingsReader::new(list.get(0..SHORT_LIST_BYTES + PADDING_BYTES)?, list),
+            false => self.open(index)?,
+        }))
     }
 
     /// The size of a list, with its positions.

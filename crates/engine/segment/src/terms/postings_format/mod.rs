@@ -23,7 +23,7 @@ mod posting_source;
 mod writer;
 
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 pub(crate) use self::lists::PostingLists;
 pub(crate) use self::posting_source::{DecodeBuffers, PositionRuns, Posting, PostingSource};
@@ -33,7 +33,7 @@ use super::impact::{BlockMax, Impact};
 use super::postings_chunk::PostingsChunk;
 use crate::bitmap::decode_bitmap_range;
 use crate::block_cache::{Bytes, Priority};
-use crate::column::{PackedSlice, partition_point};
+use crate::column::{IntEncoding, PackedInts, PackedSlice, partition_point};
 use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::simd::prefetch;
@@ -105,7 +105,7 @@ pub(super) struct PostingsReader<'a> {
     /// The encoded frequencies (minus one) of the block that was read last, and their width.
     repeats: (&'a [u8], u8),
     position_bits: u8,
-    /// The positions of all blocks, if there is a table.
+    /// The positions of all blocks if there is a table, and otherwise the whole list.
     positions: Bytes<'a>,
 }
 
@@ -125,7 +125,7 @@ impl<'a> PostingsReader<'a> {
             next: 0,
             repeats: (&[], 0),
             position_bits: 0,
-            positions: Bytes::default(),
+            positions: whole,
         };
         let Some((flags, size, mut rest)) = split_flags_and_size(len, rest) else { return list };
         list.positions = whole.skip(size).at_most(Priority::Text);
@@ -364,15 +364,35 @@ impl<'a> PostingsReader<'a> {
         } else if self.entry_bytes == 0 {
             skip(self.repeats.0, run_bytes(self.len as usize, self.repeats.1))
         } else {
-            let end = |block| {
-                let bytes = self.entry(block, TEXT_ENTRY_BYTES - 8);
-                (u64::from_le_bytes(bytes) >> (64 - BLOCK_END_BITS)) as usize
-            };
-            let start = self.next.checked_sub(2).map_or(0, end);
-            self.positions.get(start..end(self.next.saturating_sub(1)) + PADDING_BYTES)?
+            let Range { start, end } = self.position_span();
+            self.positions.get(start..end + PADDING_BYTES)?
         };
         prefetch::<2>(bytes);
         Ok(PackedSlice::packed(bytes, self.position_bits))
+    }
+
+    /// The same if they are paged, without pinning or loading them.
+    fn paged_positions(&self) -> Option<PackedInts<'a>> {
+        let start = if self.entry_bytes == 0 {
+            // Such a list begins with its length, which takes two bytes only for a whole block.
+            let length_bytes = 1 + usize::from(self.len >= 0x80);
+            let frequencies_start = length_bytes + self.blocks.len() - self.repeats.0.len();
+            frequencies_start + run_bytes(self.len as usize, self.repeats.1)
+        } else {
+            self.position_span().start
+        };
+        let bytes = self.positions.skip(start);
+        bytes.is_paged().then(|| PackedInts::new(bytes, IntEncoding::packed(self.position_bits)))
+    }
+
+    /// Where the positions of the block that was read last are, in a list that has a table.
+    #[inline]
+    fn position_span(&self) -> Range<usize> {
+        let end = |block| {
+            let bytes = self.entry(block, TEXT_ENTRY_BYTES - 8);
+            (u64::from_le_bytes(bytes) >> (64 - BLOCK_END_BITS)) as usize
+        };
+        self.next.checked_sub(2).map_or(0, end)..end(self.next.saturating_sub(1))
     }
 
     /// Decodes the frequencies of the block that was read last, one for each of its docs.

@@ -1,11 +1,19 @@
 //! Reads a term's postings for the segment writer, without decoding their positions.
+//!
+//! A term's positions are needed until all of its list has been written, and may take more than the
+//! block cache holds. So only short runs of them are pinned. The others are read through the cache.
+
+use std::cell::Cell;
 
 use super::PostingsReader;
-use crate::column::PackedSlice;
+use crate::column::{PackedInts, PackedSlice};
 use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::occurrence::{Occurrence, by_doc};
-use crate::terms::doc_gaps::BLOCK_DOCS;
+use crate::terms::doc_gaps::{BLOCK_DOCS, run_bytes};
+
+/// A block's positions are pinned only if they take no more than its postings do.
+const MAX_PINNED_RUN_BYTES: usize = BLOCK_DOCS * size_of::<Posting>();
 
 /// A doc that has a term, and where its positions can be read.
 #[derive(Clone, Copy)]
@@ -20,11 +28,16 @@ pub(crate) struct Posting {
 /// The positions that the postings of one term refer to. A run is those of one block of a segment,
 /// or of a tail's whole list. It is not kept if they are all 0, as a keyword's are.
 #[derive(Default)]
-pub(crate) struct PositionRuns<'a>(Vec<PositionRun<'a>>);
+pub(crate) struct PositionRuns<'a> {
+    runs: Vec<PositionRun<'a>>,
+    /// Whether a position could not be read. From then on, those of paged runs are all 0.
+    has_failed: Cell<bool>,
+}
 
 enum PositionRun<'a> {
     Growing(&'a [Occurrence]),
     Sealed(PackedSlice<'a>),
+    Paged(Box<PackedInts<'a>>),
 }
 
 /// The run of a posting whose positions are all 0.
@@ -53,7 +66,12 @@ impl Posting {
 
 impl<'a> PositionRuns<'a> {
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.runs.clear();
+    }
+
+    /// Fails unless all the positions that have been given out were the right ones.
+    pub fn check(&self) -> Result<(), ReadError> {
+        if self.has_failed.get() { Err(ReadError) } else { Ok(()) }
     }
 
     /// The positions of a posting, in ascending order.
@@ -62,18 +80,26 @@ impl<'a> PositionRuns<'a> {
         &self,
         posting: &Posting,
     ) -> impl DoubleEndedIterator<Item = u32> + use<'_, 'a> {
-        let run = self.0.get(posting.run as usize);
+        let run = self.runs.get(posting.run as usize);
         let start = posting.start as usize;
         (start..start + posting.frequency as usize).map(move |at| match run {
             Some(PositionRun::Growing(occurrences)) => occurrences[at].position,
             Some(PositionRun::Sealed(positions)) => positions.get(at) as u32,
+            Some(PositionRun::Paged(positions)) => self.read_paged(positions, at),
             None => 0,
         })
     }
 
+    #[inline(never)]
+    fn read_paged(&self, positions: &PackedInts, at: usize) -> u32 {
+        let position = self.check().and_then(|()| positions.get(at));
+        self.has_failed.set(position.is_err());
+        position.unwrap_or(0) as u32
+    }
+
     fn push(&mut self, run: PositionRun<'a>) -> u32 {
-        self.0.push(run);
-        self.0.len() as u32 - 1
+        self.runs.push(run);
+        self.runs.len() as u32 - 1
     }
 }
 
@@ -113,10 +139,15 @@ impl<'a> PostingSource<'a> {
             RemainingPostings::Sealed(list) if list.next * BLOCK_DOCS < list.len as usize => {
                 let len = list.read_block(&mut decoder.docs);
                 list.read_frequencies(&mut decoder.frequencies[..len]);
-                let positions = list.positions()?;
-                let run = match positions.as_constant() {
-                    Some(0) => NO_RUN,
-                    _ => runs.push(PositionRun::Sealed(positions)),
+                let occurrences = decoder.frequencies[..len].iter().map(|&it| it as usize).sum();
+                let run = if list.position_bits == 0 {
+                    NO_RUN
+                } else if run_bytes(occurrences, list.position_bits) > MAX_PINNED_RUN_BYTES
+                    && let Some(positions) = list.paged_positions()
+                {
+                    runs.push(PositionRun::Paged(Box::new(positions)))
+                } else {
+                    runs.push(PositionRun::Sealed(list.positions()?))
                 };
                 let docs = decoder.docs[..len].iter().map(|&doc| Doc(doc));
                 push_postings(into, run, docs.zip(decoder.frequencies.iter().copied()));
