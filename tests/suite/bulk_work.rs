@@ -97,7 +97,7 @@ fn sellers_who_never_rest_do_not_outrun_the_merges() -> Result<()> {
         let mut sql = cluster.sql()?;
         let lot = format!("id > {} AND id <= {}", seller * LOT, (seller + 1) * LOT);
         let update = format!("UPDATE t SET price = price + 1 WHERE {lot}");
-        (0..3).try_for_each(|_| sql.run(&update).map(drop))
+        (0..7).try_for_each(|_| sql.run(&update).map(drop))
     };
     let mut most = 0;
     thread::scope(|scope| {
@@ -108,7 +108,7 @@ fn sellers_who_never_rest_do_not_outrun_the_merges() -> Result<()> {
         sellers.into_iter().try_for_each(|seller| seller.join().unwrap())
     })?;
     println!("a replica had {most} segments");
-    ensure!((1..80).contains(&most), "a replica had {most} segments");
+    ensure!((1..60).contains(&most), "a replica had {most} segments");
     cluster.verify("t")
 }
 
@@ -124,8 +124,8 @@ fn a_rebuilt_index_takes_over_only_after_its_merges() -> Result<()> {
 
 #[test]
 fn health_never_calls_an_index_lost_that_has_just_been_built() -> Result<()> {
-    let cluster = Cluster::options().stores(1).start()?;
-    let mut sql = create(&cluster, 1500, 3)?;
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = create(&cluster, 500, 3)?;
     for _ in 0..10 {
         sql.run(REBUILD)?;
         let health = cluster.http(0).get("/_cluster/health")?.text;
