@@ -28,6 +28,7 @@ fn merge_long_texts(rows: i64, words: usize, distinct_words: usize) {
     let mut rows = many_rows(0..rows);
     let text = String::from_iter((0..words).map(|number| format!("w{} ", number % distinct_words)));
     for (row, number) in rows.iter_mut().zip(0..) {
+        row.key = Key::Int(number as i64);
         row.values[0] = Value::Text("first ".repeat(number % 5) + &text);
     }
     let dir = tempfile::tempdir().unwrap();
@@ -63,6 +64,7 @@ fn merge_long_texts(rows: i64, words: usize, distinct_words: usize) {
         let expected = (0..words).step_by(distinct_words).map(|at| at as u32 + id as u32 % 5);
         let positions = postings.positions().unwrap();
         let span = positions.span(place as u8);
-        assert!(expected.eq(positions.decode(span.clone(), &mut buffer)[..span.len()].to_vec()));
+        let found = &positions.decode(span.clone(), &mut buffer)[..span.len()];
+        assert!(expected.eq(found.iter().copied()), "row {id} has {:?}…", &found[..3]);
     }
 }
