@@ -32,3 +32,22 @@ The link keeps a window of unindexed bytes for each stream, and asks all the sha
 - Searches still wait while one large commit is replayed.
 
 ## What it costs
+
+A million rows in 6 shards, on three nodes beside PostgreSQL. The update changes 400,000 of them. Each cell has two runs of cb9dfb1e, and then two of this change, made in turn.
+**These figures are rough.** The machine had a load of 130 to 230, with no idle time on the cores in use, and only cb9dfb1e was built with LTO. Runs of one build differ by up to 2.6 times.
+
+| seconds | nodes of 512 MiB and 2 cores | of 4 GiB and 3 cores |
+|---|---|---|
+| a first build | 10.4, 11.8 → 24.8, 9.6 | 3.4, 8.0 → 7.0, 6.9 |
+| the update, until its commit returns | 4.0, 3.5 → 13.0, 5.3 | 3.8, 4.2 → 5.0, 5.0 |
+| the same, until a search sees it | 6.5, 4.7 → 13.7, 5.6 | 4.3, 4.8 → 5.3, 5.2 |
+| a rebuild, which now includes its merges | 16.1, 9.7 → 40.3, 35.4 | 5.2, 7.9 → 16.5, 12.5 |
+| a short commit, in ms | 4.5, 4.2 → 6.8, 3.0 | 4.3, 4.1 → 5.3, 4.8 |
+
+So a bulk update took a quarter longer on the larger nodes, and 1.5 to 3.3 times as long on the small ones, where it waits for merges. A rebuild took 1.6 to 3.6 times as long, and left the small nodes with 7 segments in place of 275 to 471.
+The runs are too noisy to say what a first build or a short commit costs.
+
+## A wrong guess
+
+That a leader could acknowledge whatever its replica does. One that [has lost the feed](../crates/cluster/node/src/shards/feed_silence.rs) then took commits for ever, and the database would have kept all their feed.
+An existing test caught it. Such a leader now stops after 1 MiB. Nothing bounds the short commits to a shard whose replicas stall for another reason while their logs work.

@@ -14,5 +14,8 @@ Found by: a developer, while fixing [a node's memory](../replicas-share-memory.m
 
 **Cost.** A merge looks up the size of each list, which has not been measured.
 
-**What is left.** That is little room. The block cache fills the node to 213 MiB, and one such row takes most of the rest before the cache can shrink. One term's list is still pinned whole.
-That is the likely reason why rows of only two words took the node to about 320 MiB, as an independent tester of this fix (a model) found. `large_rows_of_few_words_take_a_small_node_past_its_memory_limit` in `tests/known-issues` is expected to fail.
+**A second cause.** Rows of only two words still took the node to about 320 MiB, as an independent tester of this fix (a model) found. One term's list was pinned whole in every input. A merge now pins a block's positions only if they take
+at most 2 KiB, and reads longer runs through the cache. With one word, `merge_pins` held all 28 MB of its inputs, and now holds 1. That costs a check of the cache for each such position, which has not been measured.
+
+**What is left.** The block cache fills the node to 213 MiB, and one such row takes most of the rest before the cache can shrink. A large step should evict first.
+`large_rows_of_few_words_take_a_small_node_past_its_memory_limit` in `tests/known-issues` has not been run since the second fix, and is still expected to fail.
