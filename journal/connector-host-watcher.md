@@ -35,4 +35,5 @@ One run of a debug build on PostgreSQL 15, on 32 cores with a load of about 150:
 ## What it costs, and what is left
 
 Each connector logs in to each host once a second, which shows in a server's log if `log_connections` is on.
+The first version's [logins piled up behind a lock](bugs/watchers-logins-piled-up.md).
 Behind one name, `COMMIT PREPARED` and DDL on the successor can be missed for that second.

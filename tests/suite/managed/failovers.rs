@@ -285,3 +285,21 @@ fn a_copy_of_the_slot_that_is_ahead_of_its_standby_skips_no_commit() -> Result<(
     successor.run(filler)?;
     wait_until_exact(&cluster, &mut successor)
 }
+
+#[test]
+fn a_lock_on_our_schema_makes_no_logins_pile_up() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    let mut administrator = cluster.administrator("store-1")?;
+    let logins = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()";
+    let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+    sql.run("BEGIN; ALTER SEQUENCE snapdex.accepted_timeline RENAME TO locked")?;
+    let before: u64 = administrator.value(logins)?.parse()?;
+    wait_for("the connector to log in twenty times", || {
+        let stuck: u64 = administrator.value(waiting)?.parse()?;
+        assert!(stuck < 10, "{stuck} backends wait for the lock");
+        ensure!(administrator.value(logins)?.parse::<u64>()? >= before + 20);
+        Ok(())
+    })?;
+    sql.run("ROLLBACK")?;
+    wait_until_exact(&cluster, &mut sql)
+}

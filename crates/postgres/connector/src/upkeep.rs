@@ -114,6 +114,7 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitio
         session.batch_execute("SELECT snapdex.mark_new_columns()").await?;
         session.batch_execute("SELECT snapdex.follow_tables()").await?;
         session.batch_execute("SELECT snapdex.follow_cached()").await?;
+        session.batch_execute("SELECT snapdex.follow_hidden_aliases()").await?;
         spare.save(session).await?;
         // A dump of the data alone puts back an earlier timeline.
         timeline::accept(session).await?;

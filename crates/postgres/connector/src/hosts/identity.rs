@@ -3,6 +3,8 @@
 use std::time::SystemTime;
 
 use anyhow::Result;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::Type;
 
 use crate::login::Session;
 
@@ -10,7 +12,7 @@ use crate::login::Session;
 const IDENTIFY: &str = "
     SELECT system_identifier, pg_postmaster_start_time(),
         CASE WHEN is_primary THEN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer END,
-        (SELECT CASE WHEN is_primary AND pg_get_userbyid(relowner) = current_user
+        (SELECT CASE WHEN $1 AND is_primary AND pg_get_userbyid(relowner) = current_user
             THEN pg_sequence_last_value(oid)::bit(32)::integer END
          FROM pg_class WHERE relname = 'accepted_timeline' AND relkind = 'S' AND relnamespace = to_regnamespace('snapdex'))
     FROM pg_control_system(), LATERAL (SELECT NOT pg_is_in_recovery() OFFSET 0) it (is_primary)";
@@ -22,12 +24,19 @@ pub struct Identity {
     started: SystemTime,
     /// A standby has none.
     timeline: Option<i32>,
+    /// There is none if it could not be read, and the server is then taken to accept writes.
     accepted_timeline: Option<i32>,
 }
 
 impl Identity {
     pub async fn read(session: &Session) -> Result<Identity> {
-        let row = session.query_typed_one(IDENTIFY, &[]).await?;
+        // The sequence may be locked, as by `REASSIGN OWNED`. A promotion must be seen all the same.
+        let row = match session.query_typed_one(IDENTIFY, &[(&true, Type::BOOL)]).await {
+            Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
+                session.query_typed_one(IDENTIFY, &[(&false, Type::BOOL)]).await?
+            }
+            outcome => outcome?,
+        };
         Ok(Identity {
             system: row.get(0),
             started: row.get(1),

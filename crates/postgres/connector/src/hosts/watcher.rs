@@ -58,6 +58,9 @@ pub async fn watch(server: Server, publish: impl Fn(Sighting)) {
 
 async fn dial(server: &Server) -> Result<(Identity, Arc<Session>)> {
     let session = server.connect().await?.logging_out();
+    // A backend that waits for a lock outlasts its connection, and there would be one more each second.
+    let limiting = session.batch_execute("SET lock_timeout = '200ms'");
+    timeout(CONNECT_TIMEOUT, limiting).await.context("it does not answer")??;
     Ok((identify(&session, CONNECT_TIMEOUT).await?, Arc::new(session)))
 }
 
