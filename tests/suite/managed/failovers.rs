@@ -31,6 +31,8 @@ enum OldPrimary {
     Alive,
 }
 
+const HAS_LEFT: &str =
+    "SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'snapdex connector'";
 const IS_BLOCKED: &str = "SELECT count(*) > 0 FROM pg_stat_activity
     WHERE application_name = 'snapdex connector' AND (wait_event_type = 'Lock' OR wait_event = 'SyncRep')";
 
@@ -44,9 +46,7 @@ fn with_standby() -> Result<(Cluster, Sql)> {
 /// Starts the connector, and returns once it waits so. It does until `sql` ends.
 fn start_waiting(cluster: &Cluster, sql: &mut Sql, wait: Wait) -> Result<()> {
     let mut administrator = cluster.administrator("store-1")?;
-    let has_left =
-        "SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'snapdex connector'";
-    wait_until(&mut administrator, has_left)?;
+    wait_until(&mut administrator, HAS_LEFT)?;
     await_replay(cluster, sql, "store-2")?;
     match wait {
         Wait::Changes => {}
@@ -302,4 +302,19 @@ fn a_lock_on_our_schema_makes_no_logins_pile_up() -> Result<()> {
     })?;
     sql.run("ROLLBACK")?;
     wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_restored_dump_of_a_later_timeline_is_checked_before_it_is_claimed() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, HAS_LEFT)?;
+    // Its lineage is 0, and its timeline 2.
+    sql.run("SELECT setval('snapdex.accepted_timeline', 2)")?;
+    cluster.configure("store-1", "max_slot_wal_keep_size", "-1")?;
+    cluster.restart(CONNECTOR)?;
+    wait_for_red_health(&cluster, "max_slot_wal_keep_size")?;
+    assert_eq!(sql.value("SELECT last_value FROM snapdex.accepted_timeline")?, "2");
+    Ok(())
 }

@@ -8,13 +8,15 @@ use tokio_postgres::types::Type;
 
 use crate::login::Session;
 
-/// It runs nothing in our schema, which the server may lack, or which may be a stranger's.
+/// It runs nothing in our schema, which the server may lack, or which may be a stranger's. So it works
+/// `snapdex.lineage()` out itself: a value that came with a dump fences nothing.
 const IDENTIFY: &str = "
     SELECT system_identifier, pg_postmaster_start_time(),
         CASE WHEN is_primary THEN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer END,
-        (SELECT CASE WHEN $1 AND is_primary AND pg_get_userbyid(relowner) = current_user
-            THEN pg_sequence_last_value(oid)::bit(32)::integer END
-         FROM pg_class WHERE relname = 'accepted_timeline' AND relkind = 'S' AND relnamespace = to_regnamespace('snapdex'))
+        (SELECT accepted::bit(32)::integer FROM (
+            SELECT oid, CASE WHEN $1 AND is_primary AND pg_get_userbyid(relowner) = current_user THEN pg_sequence_last_value(oid) END
+            FROM pg_class WHERE relname = 'accepted_timeline' AND relkind = 'S' AND relnamespace = to_regnamespace('snapdex') OFFSET 0
+         ) sequence (id, accepted) WHERE accepted >> 32 = hashtext(system_identifier || ' ' || id))
     FROM pg_control_system(), LATERAL (SELECT NOT pg_is_in_recovery() OFFSET 0) it (is_primary)";
 
 #[derive(Clone, Copy)]
