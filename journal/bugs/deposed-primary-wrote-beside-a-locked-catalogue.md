@@ -10,6 +10,8 @@ Found by: an independent tester (a model), from a gap that [an earlier fix](tabl
 
 **Fix.** Unknown is no longer taken for no. The session asks the relay whether the database has a stale index, since only such an index has tables without triggers, and confirms the epoch if so. A server that knows of no other does not wait for a relay that is not serving.
 
-**Test.** `a_deposed_primary_takes_no_write_without_triggers_while_its_catalogue_is_locked`.
+Our first form failed the commit whenever that confirmation did. An independent tester (a model) then had a quarter of a staging copy's unindexed inserts refused beside `REINDEX DATABASE`. The session now waits for the catalogue until its timeout, and decides exactly.
+
+**Test.** `a_copy_takes_unindexed_writes_once_its_catalogue_can_be_read` and `a_deposed_primary_takes_no_write_without_triggers_while_its_catalogue_is_locked`.
 
 **Cost.** While a catalogue is locked exclusively, a commit to a table without an index may make one call to the relay. If the database also has a stale index, it needs the map's voters.

@@ -71,14 +71,25 @@ impl BackendSession {
         let is_concerned =
             || if pg::is_restoring_a_dump() { has_rival() } else { is_member(&known_map()) };
         let has_relay = || shared().incarnation().is_some();
-        Ok(match triggerless_tables::include_any(written) {
+        Ok(match triggerless_tables::include_any(written.clone()) {
             Some(is_indexed) => is_indexed && is_concerned(),
             // Only a stale index has such tables. A lone server's commits do not wait for a relay to start.
             None if is_concerned() && (has_relay() || has_rival()) => {
-                self.call_any_relay(|| Call::MayHaveStaleIndex, deadline)?
+                // A mere guess must not fail the commit, if the lock ends in time to tell.
+                self.confirm_if_any_is_stale(deadline).or_else(|refusal| {
+                    triggerless_tables::await_whether_any(&written, deadline).ok_or(refusal)
+                })?
             }
             None => false,
         })
+    }
+
+    fn confirm_if_any_is_stale(&mut self, deadline: Instant) -> Result<bool> {
+        let is_stale = self.call_any_relay(|| Call::MayHaveStaleIndex, deadline)?;
+        if is_stale {
+            self.confirm_epoch(None, deadline)?;
+        }
+        Ok(is_stale)
     }
 
     fn confirm_epoch(&mut self, writer: Option<Xid>, deadline: Instant) -> Result<()> {

@@ -6,9 +6,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
+use super::connection::is_over;
 use crate::catalogue::{self, CatalogueRow};
 use crate::pg::{self, IndexesTable, Snapshot, TableId, shared_memory, triggers};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 /// The tables that this database's indexes read, apart from partitions.
 #[derive(Default)]
@@ -35,6 +39,18 @@ pub fn include_any(mut written: BTreeSet<TableId>) -> Option<bool> {
         indexed.tables.contains(&table)
             || (indexed.has_unbuilt_index && indexed.tables.contains(&table.root()))
     }))
+}
+
+/// The same, once the catalogues can be read, unless `deadline` comes first.
+pub fn await_whether_any(written: &BTreeSet<TableId>, deadline: Instant) -> Option<bool> {
+    loop {
+        let answer = include_any(written.clone());
+        if answer.is_some() || is_over(deadline) {
+            return answer;
+        }
+        std::thread::sleep(RETRY_PAUSE);
+        pgrx::check_for_interrupts!();
+    }
 }
 
 impl IndexedTables {

@@ -77,6 +77,7 @@ pub mod unfinished_writers;
 mod version;
 pub mod views;
 pub mod wal;
+mod wal_files;
 pub mod worker;
 
 use std::ffi::{CStr, CString, c_char};

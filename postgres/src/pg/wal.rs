@@ -8,16 +8,11 @@
 //! reader would copy all of it, or fail to allocate the memory, again after each restart. So a long
 //! record that does not concern us is only verified, a page at a time, and skipped. If anything about
 //! it is wrong, it is left to PostgreSQL's reader, which reads it afresh and reports any damage.
-//!
-//! A standby that restores a segment from the archive replaces the file that it had streamed a part of.
-//! So its readers look for that before each read, after they have learnt how far to read.
 
+use std::cell::Cell;
 use std::ffi::c_char;
-use std::fs::{self, File};
-use std::mem::{ManuallyDrop, offset_of};
+use std::mem::offset_of;
 use std::ops::Range;
-use std::os::fd::FromRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::panic::AssertUnwindSafe;
 use std::ptr::{null, null_mut};
 use std::time::Duration;
@@ -28,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::transaction::{is_standby, next_xid};
 use super::unfinished_writers::UnfinishedWriters;
-use super::{DatabaseId, string};
+use super::{DatabaseId, string, wal_files};
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
@@ -120,8 +115,6 @@ unsafe extern "C-unwind" {
         record: u64,
         buffer: *mut c_char,
     ) -> i32;
-    fn wal_segment_open(state: *mut pg_sys::XLogReaderState, segment: u64, timeline: *mut u32);
-    fn wal_segment_close(state: *mut pg_sys::XLogReaderState);
 }
 
 /// Logs a Snapdex record, and returns where it ends.
@@ -268,8 +261,24 @@ impl WalReader {
             false => Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) }),
         };
         self.stopped_at = None;
+        let is_refused = Cell::new(false);
+        let mut take = |record: &_| take(record).inspect_err(|_| is_refused.set(true));
+        match self.read_all(flushed, is_replaying, &mut take) {
+            Err(_) if is_replaying && !is_refused.get() && !self.next.is_removed() => {
+                wal_files::preferring_later_timelines(|| self.read_all(flushed, true, &mut take))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn read_all(
+        &mut self,
+        flushed: Lsn,
+        is_replaying: bool,
+        take: &mut impl FnMut(&pg_sys::DecodedXLogRecord) -> Result<(), String>,
+    ) -> Result<(), String> {
         let mut pauses = if self.is_of_standby { MAX_REPLACEMENT_PAUSES } else { 0 };
-        while !self.read_to(flushed, &mut take)? {
+        while !self.read_to(flushed, take)? {
             // A file that `pg_resetwal` or an operator has removed will never come back.
             pauses = pauses
                 .checked_sub(1)
@@ -293,8 +302,8 @@ impl WalReader {
     ) -> Result<bool, String> {
         if self.is_of_standby && self.next < flushed {
             self.headers.page.clear();
-            forget_replaced_file(self.headers.state);
-            forget_replaced_file(self.state);
+            wal_files::forget_if_replaced(self.headers.state);
+            wal_files::forget_if_replaced(self.state);
             self.go_to(self.next);
         }
         let read_all = AssertUnwindSafe(|| {
@@ -586,8 +595,8 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
     let progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate = Box::into_raw(Box::default());
     let mut routine = pg_sys::XLogReaderRoutine {
         page_read: Some(read_local_xlog_page_no_wait),
-        segment_open: Some(wal_segment_open),
-        segment_close: Some(wal_segment_close),
+        segment_open: Some(wal_files::open),
+        segment_close: Some(wal_files::wal_segment_close),
     };
     // SAFETY: the routine is copied, and `progress` is freed only with the reader.
     let state = in_top_memory_context(|| unsafe {
@@ -595,26 +604,6 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
     });
     assert!(!state.is_null(), "there is no memory to read the WAL with");
     (state, progress)
-}
-
-/// Has a reader forget its page, and its file if another has taken that one's name. A file that a
-/// restartpoint has removed stays open, since the reader may have yet to finish it.
-fn forget_replaced_file(state: *mut pg_sys::XLogReaderState) {
-    // SAFETY: `allocate_reader` made it, and `WALRead` opens a file whenever none is open.
-    unsafe {
-        (*state).readLen = 0;
-        let pg_sys::WALOpenSegment { ws_file, ws_segno, ws_tli } = (*state).seg;
-        if ws_file < 0 {
-            return;
-        }
-        let per_log = (1 << u32::BITS) / pg_sys::wal_segment_size as u64;
-        let path =
-            format!("pg_wal/{ws_tli:08X}{:08X}{:08X}", ws_segno / per_log, ws_segno % per_log);
-        let open = ManuallyDrop::new(File::from_raw_fd(ws_file)).metadata();
-        if fs::metadata(path).is_ok_and(|named| !open.is_ok_and(|it| it.ino() == named.ino())) {
-            pg_sys::ffi::pg_guard_ffi_boundary(|| wal_segment_close(state));
-        }
-    }
 }
 
 fn free_reader(state: *mut pg_sys::XLogReaderState) {

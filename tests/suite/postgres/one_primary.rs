@@ -406,3 +406,26 @@ fn a_deposed_primary_takes_no_write_without_triggers_while_its_catalogue_is_lock
     assert_fails(writer.run("INSERT INTO added VALUES (1)"), "57014", "");
     Ok(())
 }
+
+#[test]
+fn a_copy_takes_unindexed_writes_once_its_catalogue_can_be_read() -> Result<()> {
+    let (mut cluster, _) = with_standbys(0)?;
+    let elsewhere = twin_address(&cluster)?;
+    let mut writer = start_backup(&mut cluster, &elsewhere, &[], "")?;
+    let port = writer.value("SHOW port")?;
+    let password = snapdex_tests::sql_password();
+    let mut holder =
+        Sql::connect(&format!("host=127.0.0.1 port={port} user=postgres password={password}"))?;
+    writer.run("SET snapdex.timeout = '100s'")?;
+    holder.run("BEGIN; REINDEX TABLE snapdex.indexes")?;
+    let write = thread::spawn(move || writer.run("INSERT INTO other VALUES (1)"));
+    let has_waited = "SELECT count(*) = 1 FROM pg_stat_activity
+        WHERE query LIKE 'INSERT%' AND state = 'active' AND clock_timestamp() > query_start + '1s'";
+    wait_for("the commit to wait or end", || {
+        holder.run("SELECT pg_stat_clear_snapshot()")?;
+        ensure!(write.is_finished() || holder.value(has_waited)? == "t");
+        Ok(())
+    })?;
+    holder.run("COMMIT")?;
+    write.join().expect("the writer panicked").map(drop)
+}
