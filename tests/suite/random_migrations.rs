@@ -12,7 +12,7 @@ use snapdex_tests::{Cluster, Release, Signal, Sql, seeds, wait_for};
 use crate::managed::definitions as connector;
 use crate::managed::restores::{await_marks, await_upkeep};
 use crate::postgres::dumps::shell;
-use crate::postgres::{restart_with, wait_until};
+use crate::postgres::{assert_fails, restart_with, wait_until};
 
 const PSQL: &str = r#"psql -X -v ON_ERROR_STOP=1 "$DB""#;
 const CONNECTOR: &str = "connector-1";
@@ -177,7 +177,14 @@ impl Run {
         self.restore_database(&format!(
             r#"pg_dump --data-only {rows} "$DB" -f rows; pg_dump --schema-only --clean --if-exists {schema} "$DB" -f schema
             sed '/{line}/,$d' schema | {PSQL}; {PSQL} -1 -f schema -f rows"#
-        ))
+        ))?;
+        // The connector cannot know that it has seen the last bodies.
+        for table in self.tables.iter().filter(|_| self.is_managed()) {
+            assert_fails(self.rebuild(table, "NULL"), "22023", "a body with mappings");
+            let properties = json!({"id": {"type": "long"}, &table.mapped: {"type": "keyword"}});
+            self.rebuild(table, &format!("'{}'", json!({"mappings": {"properties": properties}})))?;
+        }
+        Ok(())
     }
 
     fn restore_all(&mut self, _: usize) -> Result<()> {

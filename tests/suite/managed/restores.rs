@@ -5,6 +5,7 @@ use super::*;
 use crate::postgres::dumps::shell;
 
 const AS_ADMINISTRATOR: &str = r#""$DB user=administrator""#;
+const ONLY_ID: &str = r#"'{"mappings": {"properties": {"id": {"type": "long"}}}}'"#;
 
 /// A cluster whose tables `a` and `b` have one row each, and indexes with the alias `shop`.
 fn with_shop() -> Result<(Cluster, Sql)> {
@@ -96,7 +97,7 @@ fn a_failed_rebuild_does_not_make_an_aliases_sharer_pass_for_its_successor() -> 
 }
 
 #[test]
-fn a_schema_only_restore_keeps_the_definitions() -> Result<()> {
+fn a_schema_only_restore_keeps_the_indexes_and_their_aliases() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
     cluster.kill(CONNECTOR)?;
     let restore = format!("psql -Xq -v ON_ERROR_STOP=1 {AS_ADMINISTRATOR}");
@@ -107,6 +108,11 @@ fn a_schema_only_restore_keeps_the_definitions() -> Result<()> {
     )?;
     follow_restored(&cluster)?;
     sql.run("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")?;
+    for table in ["a", "b"] {
+        assert_eq!(cluster.http(0).get("/shop/_count?timeout=1s")?.status, 503);
+        expect_refusal(&cluster, table, None)?;
+        build_after(&cluster, table, "", Some(ONLY_ID))?;
+    }
     assert_eq!(first_total(&cluster)?, 2);
     assert_eq!(first_source(&cluster, "a")?, json!({"id": 1}));
     Ok(())
@@ -166,87 +172,36 @@ fn expect_refusal(cluster: &Cluster, table: &str, body: Option<&str>) -> Result<
     Ok(())
 }
 
-/// Gives `b` a body that maps only its new column `note`.
-const REPLACE_BODY: &str = r#"SELECT snapdex.rebuild_index('b',
-    '{"aliases": {"shop": {}}, "mappings": {"properties": {"note": {"type": "keyword"}}}}')"#;
-
-/// Dumps the schema with these options between two steps, and restores it while the connector is down.
-fn with_restored_schema(
-    options: &str,
-    before_dump: impl FnOnce(&Cluster, &mut Sql) -> Result<()>,
-    after_dump: impl FnOnce(&Cluster, &mut Sql) -> Result<()>,
-) -> Result<(Cluster, Sql)> {
+#[test]
+fn a_schema_only_restore_brings_back_no_field_that_a_later_body_took_out() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
-    sql.run("ALTER TABLE b ADD note text DEFAULT 'public'")?;
-    await_marks(&cluster, "b")?;
-    before_dump(&cluster, &mut sql)?;
-    run(
-        &cluster,
-        &format!(r#"pg_dump --schema-only --clean --if-exists {options} "$DB" -f dump"#),
-    )?;
-    after_dump(&cluster, &mut sql)?;
+    let dump = r#"pg_dump --schema-only --clean --if-exists "$DB" -f dump"#;
+    let rebuild = |table, body: &str| format!("SELECT snapdex.rebuild_index('{table}', {body})");
+    build_after(&cluster, "a", "", Some(&mapping_of("hash")))?;
+    // The connector knows this body of `b` only as a request, since it cannot read the table.
+    let mut locker = cluster.sql()?;
+    cluster.pause(CONNECTOR)?;
+    sql.run(&rebuild("b", &mapping_of("hash")))?;
+    run(&cluster, dump)?;
+    locker.run("BEGIN; LOCK b")?;
+    cluster.resume(CONNECTOR)?;
+    await_upkeep(&mut sql)?;
+    cluster.kill(CONNECTOR)?;
+    locker.run("COMMIT")?;
+
+    sql.run(&format!("{}; {}", rebuild("a", ONLY_ID), rebuild("b", ONLY_ID)))?;
     run(&cluster, &format!("psql -Xq -v ON_ERROR_STOP=1 {AS_ADMINISTRATOR} -f dump"))?;
     follow_restored(&cluster)?;
     sql.run("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")?;
-    assert_eq!(first_source(&cluster, "a")?, json!({"id": 1}));
-    Ok((cluster, sql))
-}
-
-fn while_down(statements: &str) -> impl FnOnce(&Cluster, &mut Sql) -> Result<()> {
-    move |cluster, sql| {
-        cluster.kill(CONNECTOR)?;
-        sql.run(statements).map(drop)
+    for table in ["a", "b"] {
+        assert_fails(await_build(&cluster, table), "22023", "a body with mappings");
+        for body in [Some(r#"'{"settings": {"number_of_shards": 2}}'"#), None] {
+            expect_refusal(&cluster, table, body)?;
+        }
+        build_after(&cluster, table, "", Some(ONLY_ID))?;
+        assert_eq!(first_source(&cluster, table)?, json!({"id": 1}));
     }
-}
-
-#[test]
-fn a_schema_only_restore_keeps_a_body_that_was_given_after_the_dump() -> Result<()> {
-    let recreate = |cluster: &Cluster, sql: &mut Sql| {
-        sql.run("SELECT snapdex.drop_index('b')")?;
-        sql.run(&REPLACE_BODY.replace("rebuild_index", "create_index"))?;
-        sql.run("SELECT snapdex.wait_for_index('b')")?;
-        await_upkeep(sql)?;
-        cluster.kill(CONNECTOR)
-    };
-    let (cluster, _) = with_restored_schema("", |_, _| Ok(()), recreate)?;
     assert_eq!(first_total(&cluster)?, 2);
-    assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
-    Ok(())
-}
-
-#[test]
-fn a_schema_only_restore_keeps_a_body_that_was_given_while_the_connector_was_down() -> Result<()> {
-    let infer = r#"ALTER TABLE b DROP hash; SELECT snapdex.rebuild_index('b', '{"mappings": {"dynamic": true}}');
-        ALTER TABLE b ADD later text DEFAULT 'private'"#;
-    let (cluster, _) = with_restored_schema("", while_down(infer), |_, _| Ok(()))?;
-    assert_eq!(first_source(&cluster, "b")?, json!({"id": 1, "note": "public"}));
-    assert_eq!(first_total(&cluster)?, 2);
-    Ok(())
-}
-
-#[test]
-fn a_dump_without_comments_brings_back_no_body_that_has_been_replaced() -> Result<()> {
-    let (cluster, mut sql) =
-        with_restored_schema("--no-comments", while_down(REPLACE_BODY), |_, _| Ok(()))?;
-    assert_fails(sql.run("SELECT snapdex.wait_for_index('b')"), "22023", "rebuild_index a body");
-    assert_eq!(cluster.http(0).get("/shop/_count?timeout=1s")?.status, 503);
-    sql.run(REPLACE_BODY)?;
-    assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
-    Ok(())
-}
-
-#[test]
-fn a_dump_whose_last_body_kept_the_fields_brings_back_no_earlier_ones() -> Result<()> {
-    let more_shards =
-        r#"SELECT snapdex.rebuild_index('b', '{"settings": {"number_of_shards": 2}}')"#;
-    let both = format!("{REPLACE_BODY}; {more_shards}");
-    let (cluster, mut sql) = with_restored_schema("", while_down(&both), |_, _| Ok(()))?;
-    for statement in ["SELECT 1", more_shards, "SELECT snapdex.rebuild_index('b')"] {
-        sql.run(statement)?;
-        assert_fails(sql.run("SELECT snapdex.wait_for_index('b')"), "22023", "with mappings");
-    }
-    sql.run(REPLACE_BODY)?;
-    assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
     Ok(())
 }
 
@@ -286,9 +241,8 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
 fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Result<()> {
     for options in [Cluster::options().postgres(), Cluster::options().managed()] {
         let cluster = options.nodes(1).start()?;
-        let only_id = r#"'{"mappings": {"properties": {"id": {"type": "long"}}}}'"#;
         for (table, first_body, is_restored_twice) in [
-            ("mapped_later", only_id, false),
+            ("mapped_later", ONLY_ID, false),
             ("remapped", &mapping_of("public"), false),
             ("remapped_and_restored", &mapping_of("public"), true),
         ] {
@@ -305,7 +259,7 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
             let renaming = format!(
                 "ALTER TABLE {table} DROP note; ALTER TABLE {table} RENAME public TO note;"
             );
-            build_after(&cluster, table, &renaming, Some(only_id))?;
+            build_after(&cluster, table, &renaming, Some(ONLY_ID))?;
             build_after(&cluster, table, "", Some(&mapping_of("note")))?;
             if is_restored_twice {
                 dump("second")?;

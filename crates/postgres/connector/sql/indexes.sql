@@ -75,7 +75,6 @@ DECLARE
     table_name text := (snapdex.schema_and_table(root))[2];
     present record;
     details snapdex.request_details;
-    former_body text;
     merging jsonb;
     marks jsonb;
     ids_by_name jsonb;
@@ -100,7 +99,6 @@ BEGIN
     END IF;
     PERFORM snapdex.reinstate(root);
     PERFORM FROM snapdex.indexes WHERE relation = root FOR UPDATE;
-    former_body := snapdex.described_body(root);
     ids_by_name := snapdex.ids_by_name();
     SELECT * INTO present FROM snapdex.current_indexes() WHERE relation = root;
     IF FOUND AND is_new THEN
@@ -147,15 +145,13 @@ BEGIN
         (SELECT aliases FROM snapdex.indexes WHERE relation = root) || details.former_aliases, ids_by_name);
     INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
-    IF snapdex.described_body(root) IS DISTINCT FROM former_body THEN
-        PERFORM snapdex.record_body(root);
-    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.request_drop(root regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM snapdex.expect_owner(root), snapdex.expect_index(root), snapdex.reinstate(root);
+    -- Only earlier releases made the first.
     EXECUTE format(
         'DROP TRIGGER IF EXISTS snapdex_body ON %1$s;
          DROP TRIGGER IF EXISTS snapdex_insert ON %1$s;

@@ -94,6 +94,7 @@ CREATE UNLOGGED TABLE IF NOT EXISTS snapdex.earlier_transactions (
 -- Both arrays go by the columns' numbers at `origin`. `columns` has the names that the body uses, and NULL
 -- for those that the index does not read. `present_columns` has the table's snapdex.column_marks, for the sake
 -- of dumps. Earlier releases kept the columns' names there.
+-- `columns` is empty if the definition is from the connector's folder, and its fields may not be built.
 -- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why, until
 -- a build begins that is no outcome of that request.
 -- `missing_since` is when the definition was found to lack its table, which a restore may bring back.
@@ -135,12 +136,10 @@ CREATE TABLE IF NOT EXISTS snapdex.table_marks (origin text PRIMARY KEY, relatio
 -- The snapdex.column_marks that a restored table had when it took an index over, until that has been built.
 CREATE TABLE IF NOT EXISTS snapdex.takeovers (id uuid PRIMARY KEY, origin text NOT NULL, columns text[] NOT NULL);
 
--- An earlier release looked for a restored table under other names too.
-DROP FUNCTION IF EXISTS snapdex.restored_table, snapdex.follow_body_triggers, snapdex.body_triggers;
-DROP TABLE IF EXISTS snapdex.body_owners, snapdex.copies;
+-- Earlier releases looked for a restored table under other names too, and for its last body in its dump.
+DROP FUNCTION IF EXISTS snapdex.restored_table, snapdex.follow_body_triggers, snapdex.body_triggers,
+    snapdex.recover_bodies, snapdex.recorded_bodies, snapdex.record_body, snapdex.described_body, snapdex.body_digest;
+DROP TABLE IF EXISTS snapdex.body_owners, snapdex.copies, snapdex.given_bodies;
 
 -- How each table's last build ended. Only the first release's dumps fill `columns`.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);
-
--- How often each body has been given to a table. It outlives the index, so that a dump's body is known to be a former one.
-CREATE TABLE IF NOT EXISTS snapdex.given_bodies (digest text PRIMARY KEY, times integer NOT NULL);

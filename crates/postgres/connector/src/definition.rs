@@ -89,12 +89,12 @@ impl Definition {
         Ok(definition)
     }
 
-    /// Fails if `recover_bodies` has found that a later body may have had other fields.
+    /// Fails if it is a [spare](crate::spare_definitions), since a later body may have had other fields.
     pub fn expect_known(&self) -> Result<()> {
         if self.body.is_empty() || self.columns.is_empty() {
             bail!(ErrorKind::Invalid.because(
-                "its last body was given while the connector was down, and the restored dump has no \
-                 comment with its fields; give snapdex.rebuild_index a body with mappings"
+                "a restore has emptied the schema snapdex, and the index may have had other fields than \
+                 the connector last saw; give snapdex.rebuild_index a body with mappings"
             ));
         }
         Ok(())

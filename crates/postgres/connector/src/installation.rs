@@ -21,7 +21,6 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/names.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/timeline.sql"),
-    include_str!("../sql/dumped_bodies.sql"),
     include_str!("../sql/cached.sql"),
     include_str!("../sql/indexes.sql"),
     include_str!("../sql/alterations.sql"),

@@ -4,8 +4,9 @@
 //! database outlives that unless dumps have it too. So a new installation starts from this copy. Each
 //! of its definitions then awaits a table that has its name and our triggers.
 //!
-//! The copy lacks a body that was given while we were down. It lists all those that it knows of, so any
-//! other in the dump is newer, and replaces the copy's.
+//! The copy lacks a body that was given since it was saved, and the restore leaves no trace of one. That
+//! body may have taken fields out. So an index gets only its names and its settings back, and is stale
+//! until it is given a body with mappings.
 
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
@@ -18,31 +19,27 @@ use crate::login::Session;
 
 const VERSION: &str = "
     SELECT coalesce(md5(string_agg(concat(id, d.xmin, ' ', r.xmin), ' ' ORDER BY r.request)), '')
-        || (SELECT coalesce(sum(times), 0) FROM snapdex.given_bodies)
     FROM snapdex.definitions d JOIN snapdex.request_details r USING (id)";
 
-/// There is no row while our tables have been emptied. The array has a pair for each index, and then an
-/// object for each body.
+/// There is no row while our tables have been emptied. The array has a pair for each index.
 const READ: &str = "
     SELECT array_to_json(
-        ARRAY(SELECT json_build_array(d, r) FROM snapdex.definitions d JOIN snapdex.request_details r USING (id))
-        || ARRAY(SELECT to_json(given) FROM snapdex.given_bodies given))::text
+        ARRAY(SELECT json_build_array(d, r) FROM snapdex.definitions d JOIN snapdex.request_details r USING (id)))::text
     FROM snapdex.installation";
 
-const RESTORE: &str = "
-    WITH items AS (
-        SELECT item FROM json_array_elements($1::text::json) item WHERE NOT EXISTS (TABLE snapdex.indexes)
-    ), pairs AS (
-        SELECT item AS pair FROM items WHERE json_typeof(item) = 'array'
-    ), bodies AS (
-        INSERT INTO snapdex.given_bodies SELECT item ->> 'digest', (item ->> 'times')::integer
-        FROM items WHERE json_typeof(item) = 'object' ON CONFLICT DO NOTHING
+/// An earlier release's array has other items too.
+const RESTORE: &str = r#"
+    WITH pairs AS (
+        SELECT pair FROM jsonb_array_elements($1::text::jsonb) pair
+        WHERE jsonb_typeof(pair) = 'array' AND NOT EXISTS (TABLE snapdex.indexes)
     ), definitions AS (
         INSERT INTO snapdex.definitions
-        SELECT it.* FROM pairs, json_populate_record(NULL::snapdex.definitions, pair -> 0) it ON CONFLICT DO NOTHING
+        SELECT it.* FROM pairs, jsonb_populate_record(NULL::snapdex.definitions, pair -> 0 || '{"columns": []}') it
+        ON CONFLICT DO NOTHING
     )
     INSERT INTO snapdex.request_details
-    SELECT it.* FROM pairs, json_populate_record(NULL::snapdex.request_details, pair -> 1) it ON CONFLICT DO NOTHING";
+    SELECT it.* FROM pairs, jsonb_populate_record(NULL::snapdex.request_details, pair -> 1 || '{"has_new_body": false}') it
+    ON CONFLICT DO NOTHING"#;
 
 #[derive(Clone)]
 pub struct SpareDefinitions {
@@ -76,12 +73,11 @@ impl SpareDefinitions {
 
     /// Gives the copy to a new installation, unless that has indexes.
     pub async fn restore(&self, session: &Session) -> Result<()> {
-        session.batch_execute("BEGIN").await?;
         match read_checksummed(&self.path) {
             Ok(bytes) => _ = session.execute(RESTORE, &[&str::from_utf8(&bytes)?]).await?,
             Err(error) if error.kind() == NotFound => {}
             Err(error) => tracing::warn!("cannot read {}: {error}", self.path.display()),
         }
-        Ok(session.batch_execute("SELECT snapdex.recover_bodies(); COMMIT").await?)
+        Ok(())
     }
 }
