@@ -43,3 +43,5 @@ Most rebuilds run in an event trigger or while a statement uses the table, so it
 - A schema dump has one more line per column, which differs between databases that were migrated apart.
 - A partial or `--schema-only` dump that has no marks needs a body once the live definition has them, even if an earlier release made it. It looks just like the dump in the first leak. A full dump has its own definitions, and restores as it did.
 - A view's columns cannot be marked. A restored view's mapped columns may come only from the tables' columns that they did, and among those its names are compared as before. Nothing compares its conditions.
+
+Following a mark to its column leaked too, so a mark now [only forbids](marks-forbid-and-never-redirect.md).

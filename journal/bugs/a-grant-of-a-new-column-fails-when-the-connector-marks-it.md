@@ -1,11 +1,15 @@
-# With the connector, a `GRANT` of a column that has just been added can fail with XX000
+# With the connector, a `GRANT` of a column that had just been added could fail
 
 Harm: other
-State: open
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: every GRANT succeeds. Got: about one in 300 fails with XX000, "tuple concurrently updated".
+**How it showed.** About one in 300 failed with XX000, "tuple concurrently updated".
 
-**Cause,** as read from the code or the manual. The connector marks the column in the same row of `pg_attribute`, and `GRANT` takes no lock that would wait for it.
+**Cause.** The connector marked the column in the same row of `pg_attribute`, and `GRANT` takes no lock that would wait for it.
 
-**Test.** [`a_grant_of_a_new_column_fails_when_the_connector_marks_it`](../../tests/known-issues/connector/a_grant_of_a_new_column_fails_when_the_connector_marks_it.py) has the steps, and is expected to fail.
+**Fix.** A new column is marked only once its row has stayed as it is for a whole round.
+
+**Test.** `managed::column_marks::written_once::the_connector_marks_a_new_column_only_once_it_has_stayed_as_it_is`.
+
+**Cost.** A new column gets its mark half a second later. A `GRANT` in the few milliseconds of the marking itself still fails.

@@ -1,11 +1,15 @@
-# An open `GRANT` on a column fails a build at its end
+# An open `GRANT` on a column failed a build at its end
 
 Harm: other
-State: open
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: the build succeeds, as `CREATE INDEX` does. It may wait for that commit. Got: it does all its work, waits, and then fails with XX000, "tuple concurrently updated". The grant and the column's mark are in one row of `pg_attribute`.
+**How it showed.** The build did all its work, waited, and failed with XX000, "tuple concurrently updated".
 
-**Cause,** as read from the code or the manual. The grant and the column's mark are in one row of `pg_attribute`, and the table's lock does not keep a `GRANT` out.
+**Cause.** The grant and the column's mark are in one row of `pg_attribute`, and the table's lock does not keep a `GRANT` out.
 
-**Test.** [`a_grant_on_a_column_fails_a_build_at_its_end`](../../tests/known-issues/ddl/a_grant_on_a_column_fails_a_build_at_its_end.py) has the steps, and is expected to fail.
+**Fix.** The extension locks the row, and reads it again if it had to wait. The connector leaves the marks to its next round. Marks are still written after the backfill: a `GRANT` that comes second fails, and would otherwise do so throughout the build.
+
+**Test.** `managed::column_marks::written_once::a_build_waits_for_a_grant_on_a_column`.
+
+**Cost.** A `GRANT` between the end of a first build and its commit still fails, as it does beside any `ALTER COLUMN … SET`.

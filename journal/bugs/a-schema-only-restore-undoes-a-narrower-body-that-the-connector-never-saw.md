@@ -1,11 +1,15 @@
-# With the connector, a `--schema-only` restore undoes a narrower body that was given while the connector was down
+# With the connector, a `--schema-only` restore undid a narrower body
 
-Harm: security
-State: open
+Harm: leak
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: the index lacks `email`, or asks for a body. Got: it shows `email` again, and nothing says that a body was undone.
+**How it showed.** A body that took `email` out was committed while the connector was down. After the restore of an earlier schema, new rows showed `email`.
 
-**Cause,** as read from the code or the manual. The body was only in the tables that the restore empties.
+**Cause.** The body was only in the tables that the restore empties, and the connector went by the copy in its folder.
 
-**Test.** [`a_schema_only_restore_undoes_a_narrower_body_that_the_connector_never_saw`](../../tests/known-issues/connector/a_schema_only_restore_undoes_a_narrower_body_that_the_connector_never_saw.py) has the steps, and is expected to fail.
+**Fix.** That copy now gives an index only its names and settings, and the index asks for a body with `mappings`. The trigger `snapdex_body`, which carried bodies in dumps, is no longer made. [The proofs that we considered](../marks-forbid-and-never-redirect.md#the-connectors-folder) all had gaps.
+
+**Test.** `managed::restores::a_schema_only_restore_brings_back_no_field_that_a_later_body_took_out`.
+
+**Cost.** Every such restore over a whole database needs one call for each index, even if the dump is fresh.

@@ -19,3 +19,5 @@ Without the comment, the index keeps its names and refuses searches until it is 
 **Test.** In `managed::restores`: `a_schema_only_restore_keeps_the_definitions`, the two that keep a body, and `a_dump_without_comments_brings_back_no_body_that_has_been_replaced`.
 
 **Cost.** One more query twice a second, and a row of about 100 bytes for each distinct body that a table is ever given. What neither the dump nor the folder has cannot come back: all definitions if that folder is lost too, and a body that was given after the dump while the connector was down. An index that was never built does not come back either.
+
+**Since then** the copy [gives back only names and settings](a-schema-only-restore-undoes-a-narrower-body-that-the-connector-never-saw.md), and that trigger and its tests are gone.

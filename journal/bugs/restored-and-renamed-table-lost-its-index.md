@@ -14,3 +14,5 @@ A copy that was restored beside its original has the same trigger, and would hav
 **Test.** The tests in `managed::renamed_restores`.
 
 **Cost.** Two small tables, which upkeep compares with the triggers twice a second.
+
+**Undone,** since [a copy could inherit the index](copy-inherited-a-dropped-tables-index.md). Such a table now needs `create_index`, or its former name back within a minute.

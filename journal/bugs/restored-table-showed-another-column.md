@@ -22,3 +22,5 @@ The same leak remained if the renaming came after the first restore. And the con
 The old dump and a fresh one have the same names in the same order, so no rule about the table's history can refuse one without the other. Only an identity for each column, carried by the table's own dump, could.
 
 **The cure** is that identity: each column now has a [mark](../column-marks.md), and `managed::column_marks` tests it. The rule above is left for views and for the dumps of earlier releases.
+
+That rule and `column_places.rs` have since been [deleted](../marks-forbid-and-never-redirect.md).

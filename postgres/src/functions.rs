@@ -264,6 +264,7 @@ fn altered(call: FunctionCallInfo) {
         backend::build_locks::lock_redefined_indexes();
         backend::view_changes::altered();
         indexes::altered();
+        backend::restores::follow_views();
     }
 }
 

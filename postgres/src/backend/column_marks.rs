@@ -16,7 +16,7 @@ pub fn undo_changes() {
         let present = column.mark_option();
         let [had_mark, has_mark] = [&former, &present].map(|it| is_mark(it.as_deref()));
         if present != former
-            && (had_mark || (has_mark && !pg::is_created_by_dump(column.table)))
+            && (had_mark || (has_mark && !pg::is_just_created_by_dump(column.table)))
             && (pg::is_restoring_a_dump() || is_read_by_an_index(column.table))
         {
             column.set_mark_option(former.as_deref());

@@ -20,7 +20,7 @@ use snapdex_relay::column_marks::{match_columns, other_key_error, restore_error}
 use snapdex_relay::definition::Naming;
 use snapdex_schema::{IndexDefinition, Result};
 
-use super::announcements;
+use super::{announcements, record_catalogue_change};
 use crate::catalogue::{self, CatalogueRow, RowHeader, StoredRow, ViewRecord};
 use crate::error::{OrRaise, raise};
 use crate::pg::{
@@ -35,11 +35,10 @@ thread_local! {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Loader {
-    /// The dump has the schema too. That shows if this session has created relations, or is one of several
-    /// jobs of `pg_restore`.
-    WithSchema,
-    /// This session has only data, which may still be one section of a full dump.
-    DataOnly,
+    /// It loads all of a dump's data before it adds any key.
+    Serial,
+    /// `pg_restore` with several jobs.
+    Parallel,
 }
 
 /// Whether a restore has just dropped the table's primary key, which is refused to anybody else.
@@ -54,8 +53,31 @@ pub fn suspend(table: TableId) {
     announcements::amend_row(table, |row, _| *row = row.clone().unbuilt());
 }
 
-/// Records an indexed view that a restore is about to drop. Anything that its query names may have been
-/// renamed since its build.
+/// Renews the records of the indexed views whose texts a DDL command may just have changed, so that any
+/// dump has them. It passes over a view whose tables another transaction has locked against readers.
+pub fn follow_views() {
+    if pg::is_nested_in_alteration() {
+        return;
+    }
+    for entry in catalogue::read(&Snapshot::latest()) {
+        let Some(index) = entry.descriptor.filter(|it| it.projection.is_view()) else { continue };
+        let id = index.table;
+        let read = || {
+            let view = id.try_lock(LockMode::Read).then(|| Table::open(id, LockMode::Held))??;
+            let is_free = view.base_tables().iter().all(|it| it.try_lock(LockMode::Read));
+            is_free.then(|| ViewRecord::of(&view))
+        };
+        if (pg::is_renaming() || index.is_locked())
+            && let Some(former) = catalogue::stored(id).and_then(|(row, _)| row.header.view)
+            && let Some(present) = pg::without_keeping_locks(read).filter(|it| *it != former)
+        {
+            record_catalogue_change();
+            announcements::amend_row(id, |row, _| row.header.view = Some(present));
+        }
+    }
+}
+
+/// The same for a view that a restore is about to drop, even if its index has yet to be built.
 pub fn before_dropping_view(id: TableId) {
     if pg::is_restoring_a_dump()
         && id.is_view()
@@ -168,8 +190,7 @@ pub fn describe_if_unchanged(
 /// A superuser's statement is about to write `snapdex.indexes`.
 pub fn note_written_catalogue() {
     if pg::is_restoring_a_dump() && LOADER.get().is_none() {
-        let has_schema = pg::has_dump_created_any() || restore_sessions() > 1;
-        LOADER.set(Some(if has_schema { Loader::WithSchema } else { Loader::DataOnly }));
+        LOADER.set(Some(if restore_sessions() > 1 { Loader::Parallel } else { Loader::Serial }));
     }
 }
 
@@ -215,21 +236,23 @@ fn adopt_loaded_rows(loader: Loader) {
     }
 }
 
-/// Whether a loaded row is from the dump that has made its relation.
+/// Whether a loaded row is from the dump that has made its relation. Another session may have done that,
+/// and it cannot be known for certain. So a row that has anything to be compared by is then compared.
 fn has_come_with(header: &RowHeader, table: TableId, loader: Loader) -> bool {
+    if pg::is_created_by_dump(table) {
+        return true;
+    }
     let snapshot = Snapshot::latest();
-    // The keys are in the section after the data.
     let lacks_key = |it: TableId| {
         TableIdentity::read(it, &[], &snapshot).is_some_and(|it| it.key_constraint.is_none())
     };
     // A table that `--clean` could not drop has lost its key too, but has marks of its own.
-    let has_other_mark = |name: &String| {
-        let mark = ColumnId::find(table, name).and_then(ColumnId::mark);
-        mark.is_some() && mark != header.mark_of(name)
-    };
+    let has_mark = |name: &String| ColumnId::find(table, name).and_then(ColumnId::mark).is_some();
     let tables = if table.is_view() { table.selected_tables(&snapshot) } else { [table].into() };
-    (loader == Loader::WithSchema || tables.into_iter().all(lacks_key))
-        && !header.definition.columns.iter().any(has_other_mark)
+    header.marks.is_none()
+        && header.view.is_none()
+        && (loader == Loader::Parallel || tables.into_iter().all(lacks_key))
+        && !header.definition.columns.iter().any(has_mark)
 }
 
 /// A database that is restored from its copy's dump, or the other way round, keeps its indexes' names.

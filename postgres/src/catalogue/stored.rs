@@ -42,7 +42,7 @@ pub struct RowHeader {
     /// Those marks, in their columns' order. It is empty if an earlier release wrote the row.
     #[serde(default)]
     pub mark_order: Vec<u64>,
-    /// The view as it was at its last build, or when a restore dropped it.
+    /// The view as it last was while the row was bound to it.
     #[serde(default)]
     pub view: Option<ViewRecord>,
     /// Whether it has been kept through a restore of the extension, whose dump may bring other rows.
@@ -182,7 +182,7 @@ impl RowHeader {
     }
 
     /// The mark that one of the definition's columns had.
-    pub fn mark_of(&self, column: &str) -> Option<u64> {
+    fn mark_of(&self, column: &str) -> Option<u64> {
         self.marks.as_ref()?.get(column).copied()
     }
 

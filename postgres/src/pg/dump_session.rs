@@ -4,7 +4,7 @@
 //! both so, and migrations often go on in the session that ran their dumped baseline. But no dump calls
 //! the functions that define indexes, so such a call shows that it has ended.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use pgrx::pg_sys;
 
@@ -12,8 +12,8 @@ use super::TableId;
 
 thread_local! {
     static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
-    /// The relation that the dump has created last. The commands that mark its columns come next.
-    static LAST_CREATED: Cell<Option<TableId>> = const { Cell::new(None) };
+    /// The relations that the session's last dump has created, in that order.
+    static CREATED: RefCell<Vec<TableId>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A `SET` of this setting is about to run.
@@ -22,24 +22,27 @@ pub(super) fn note_setting(name: &str) {
         "check_function_bodies" => HAS_BEGUN.set(false),
         "row_security" => {
             HAS_BEGUN.set(true);
-            LAST_CREATED.set(None);
+            CREATED.take();
         }
         _ => {}
     }
 }
 
 pub(super) fn note_created(table: TableId) {
-    LAST_CREATED.set(Some(table));
+    if is_restoring_a_dump() {
+        CREATED.with_borrow_mut(|all| all.push(table));
+    }
 }
 
-/// Whether the session is restoring a dump that has just created the table.
+/// Whether the session is restoring a dump that has just created the table. The commands that mark its
+/// columns come next.
+pub fn is_just_created_by_dump(table: TableId) -> bool {
+    is_restoring_a_dump() && CREATED.with_borrow(|all| all.last() == Some(&table))
+}
+
+/// Whether the session's last dump has created the relation.
 pub fn is_created_by_dump(table: TableId) -> bool {
-    is_restoring_a_dump() && LAST_CREATED.get() == Some(table)
-}
-
-/// Whether the dump has created any relation, and so has more than data.
-pub fn has_dump_created_any() -> bool {
-    LAST_CREATED.get().is_some()
+    CREATED.with_borrow(|all| all.contains(&table))
 }
 
 pub fn end_dump() {

@@ -92,7 +92,7 @@ pub use self::column_marks::ColumnId;
 pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::dependencies::Dependency;
 pub use self::dump_session::{
-    end_dump, has_dump_created_any, is_created_by_dump, is_restoring_a_dump,
+    end_dump, is_created_by_dump, is_just_created_by_dump, is_restoring_a_dump,
 };
 pub use self::function_call::{FunctionCall, body_argument, expect_right_to_call, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
@@ -118,8 +118,8 @@ pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
     command_depth, created_table, detached_tables, dropped_columns, dropped_table,
     former_mark_options, has_reparented_tables, is_altering_an_enum, is_altering_or_truncating,
-    is_detaching, is_moving_rows, is_nested_in_alteration, is_reindexing, is_setting_a_schema,
-    renamed_column,
+    is_detaching, is_moving_rows, is_nested_in_alteration, is_reindexing, is_renaming,
+    is_setting_a_schema, renamed_column,
 };
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,

@@ -76,6 +76,11 @@ pub fn is_setting_a_schema() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_AlterObjectSchemaStmt) == Some(true)
 }
 
+/// Whether the innermost command gives any object another name or schema.
+pub fn is_renaming() -> bool {
+    is_setting_a_schema() || with_innermost(|it| it.kind == NodeTag::T_RenameStmt) == Some(true)
+}
+
 /// Whether the innermost command is a `REINDEX`.
 pub fn is_reindexing() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)

@@ -118,20 +118,51 @@ fn a_renaming_after_the_takeover_is_followed() -> Result<()> {
 fn a_definition_from_another_dump_than_its_view_is_compared_too() -> Result<()> {
     let cluster = with_base()?;
     let query = "SELECT id, note FROM base";
-    for (database, query) in [("older", query), ("same", &format!("{query} WHERE state <> ''"))] {
-        index_view(&cluster, query)?;
+    index_view(&cluster, query)?;
+    run(&cluster, r#"pg_dump --schema-only "$DB" -f older"#)?;
+    index_view(&cluster, &format!("{query} WHERE state <> ''"))?;
+    cluster.sql()?.run("CREATE TABLE later (id int)")?;
+    run(&cluster, r#"pg_dump -Fc "$DB" -f full"#)?;
+    for (database, restore) in [
+        ("serial", r#"pg_restore --data-only -d "$it" full"#),
+        ("parallel", r#"pg_restore --data-only --jobs 2 -d "$it" full"#),
+        (
+            "plain",
+            r#"psql -Xqc 'DROP TABLE later' "$it"; pg_restore -f - full | psql -Xq "$it" 2>/dev/null"#,
+        ),
+    ] {
         cluster.sql()?.run(&format!("CREATE DATABASE {database}"))?;
-        run(
-            &cluster,
-            &format!(r#"pg_dump --schema-only "$DB" | psql -Xq "$DB dbname={database}""#),
-        )?;
+        let older = r#"psql -Xq "$it" -c 'CREATE TABLE later (id int)' -f older"#;
+        run(&cluster, &format!(r#"it="$DB dbname={database}"; {older}; {restore}"#))?;
+        let rebuilt = connect(&cluster, database)?.run("SELECT snapdex.rebuild_index('shown')");
+        assert_fails(rebuilt, "22023", "another query");
     }
-    run(
-        &cluster,
-        r#"for it in older same; do pg_dump --data-only "$DB" | psql -Xq "$DB dbname=$it"; done"#,
-    )?;
-    Table { cluster: &cluster, name: "same.shown" }.expect("note", "note")?;
-    let rebuilt = connect(&cluster, "older")?.run("SELECT snapdex.rebuild_index('shown')");
-    assert_fails(rebuilt, "22023", "another query");
+    Ok(())
+}
+
+#[test]
+fn a_fresh_dump_needs_no_body_in_whatever_sessions_it_is_restored() -> Result<()> {
+    let cluster = with_base()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN upper($1)")?;
+    index_view(&cluster, "SELECT id, shout(note) AS note FROM base WHERE state <> ''")?;
+    for (number, migration) in [
+        "ALTER FUNCTION shout RENAME TO yell",
+        "ALTER TABLE base RENAME state TO status",
+        "CREATE OR REPLACE VIEW shown AS SELECT id, yell(note) AS note, spare FROM base WHERE status <> ''",
+        "CREATE SCHEMA moved; ALTER TABLE base SET SCHEMA moved",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        sql.run(migration)?;
+        run(&cluster, r#"pg_dump -Fc "$DB" -f full"#)?;
+        for (name, runs) in [("split", "--schema-only --data-only"), ("parallel", "--jobs=2")] {
+            let database = format!("{name}{number}");
+            sql.run(&format!("CREATE DATABASE {database}"))?;
+            run(&cluster, &format!(r#"for it in {runs}; do pg_restore $it -d "$DB dbname={database}" full; done"#))?;
+            Table { cluster: &cluster, name: &format!("{database}.shown") }.expect("note", "NOTE")?;
+        }
+    }
     Ok(())
 }
