@@ -20,7 +20,7 @@ The check is where an object of options is opened, so a new option refuses `null
 
 ## The audit
 
-These also became "all" or "none", and are now refused: a blank line of `_msearch`, `_count?q=` beside a query, and in SQL or a `restriction` a `bool` whose only positive member is an empty `should`.
+These also became "all" or "none", and are now refused: a blank line of `_msearch`, `_count?q=` beside a query, and in SQL or a `restriction` an `ids` without `values`, and a `bool` that asks for one of its `should` and has no positive clause. At first an empty `filter` beside the empty `should` let it pass, and a tester emptied a table with that.
 
 These stay, with or without `must_not`, because each is the right answer to what was asked, and is OpenSearch's:
 

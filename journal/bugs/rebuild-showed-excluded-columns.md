@@ -9,7 +9,8 @@ Found by: an independent tester (a model)
 **Cause.** Such a body replaced the whole of `mappings`.
 
 **Fix.** `_source` stays, apart from the options that the body gives. A `null` no longer resets it either, since that is what a missing value becomes in SQL.
+A tester then showed that the kept names can mean other columns after a restore. If the columns are in doubt, the body must give them again.
 
-**Test.** `keeps_what_is_left_out` in `tests/suite/rebuild_bodies.rs`, and `crates/common/query/tests/parsing/merging.rs`.
+**Test.** `keeps_what_is_left_out` and `asks_for_the_source_after_a_restore` in `tests/suite/rebuild_bodies.rs`, and `crates/common/query/tests/parsing/merging.rs`.
 
 **Cost.** To show every column again, a body must say `"excludes": []`.

@@ -5,6 +5,9 @@ use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Options, Sql, wait_for};
 
 use crate::command_line::printed;
+use crate::managed::restores::await_upkeep;
+use crate::postgres::assert_fails;
+use crate::postgres::dumps::shell;
 use crate::sample_table::expect_state;
 
 const CONNECTOR: &str = "connector-1";
@@ -147,4 +150,37 @@ fn the_connector_merges_bodies_that_it_has_yet_to_build() -> Result<()> {
     rebuild(&cluster, &first_body())?;
     assert_eq!(found(&cluster, "name")?, (json!(3), json!({"name": "walkers"})));
     Ok(())
+}
+
+fn asks_for_the_source_after_a_restore(options: Options) -> Result<()> {
+    let (cluster, mut sql) = with_people(options)?;
+    let mut mappings = first_body()["mappings"].take();
+    mappings["properties"]["town"] = json!({"type": "keyword"});
+    let fields_alone = json!({"mappings": mappings});
+    mappings["_source"] = json!({"excludes": ["town"]});
+    let hiding = json!({"mappings": mappings});
+    rebuild(&cluster, &hiding)?;
+
+    let dump = cluster.dir().join("dump").display().to_string();
+    shell(&cluster, &format!(r#"pg_dump -Fc -t people "$DB" -f '{dump}'"#))?;
+    sql.run("ALTER TABLE people RENAME town TO city")?;
+    rebuild(&cluster, &json!({}))?;
+    shell(&cluster, &format!(r#"pg_restore --clean --single-transaction -d "$DB" '{dump}'"#))?;
+    if cluster.connector().is_some() {
+        await_upkeep(&mut sql)?;
+    }
+    assert_fails(rebuild(&cluster, &fields_alone), "22023", "[_source]");
+    rebuild(&cluster, &hiding)?;
+    assert_eq!(found(&cluster, "name")?.1, json!({"name": "walkers"}));
+    Ok(())
+}
+
+#[test]
+fn the_extension_asks_for_the_source_after_a_restore() -> Result<()> {
+    asks_for_the_source_after_a_restore(Cluster::options().postgres())
+}
+
+#[test]
+fn the_connector_asks_for_the_source_after_a_restore() -> Result<()> {
+    asks_for_the_source_after_a_restore(Cluster::options().managed())
 }

@@ -46,6 +46,9 @@ fn refused_in_sql() -> Vec<(String, &'static str)> {
         (query(json!({"bool": {"filter": null}})), "[filter] is null"),
         (query(json!({"function_score": {"query": null}})), "[query] is null"),
         (query(json!({"bool": {"should": []}})), "[should] is empty"),
+        (query(json!({"bool": {"should": [], "filter": []}})), "[should] is empty"),
+        (query(json!({"bool": {"minimum_should_match": 1}})), "[should] is empty"),
+        (query(json!({"bool": {"must_not": {"ids": {}}}})), "needs [values]"),
         (query(json!({"range": {"price": {"lt": null}}})), "[lt] is null"),
     ]
 }

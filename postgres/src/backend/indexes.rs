@@ -9,7 +9,7 @@
 //! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
-use snapdex_query::{InferredBody, MergedBody, merge_bodies};
+use snapdex_query::{InferredBody, merge_bodies};
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
@@ -83,11 +83,15 @@ fn checked_body(table: &Table, saved: SavedIndex) -> String {
 
 /// The body for a build that is `given` one, which may leave the fields as they are.
 fn merged_body(table: &Table, saved: SavedIndex, given: &str) -> InferredBody {
-    let MergedBody { body, keeps_fields } = merge_bodies(&saved.body, given).or_raise();
+    let merged = merge_bodies(&saved.body, given).or_raise();
     expect_known_exclusions(table, given).or_raise();
-    if !keeps_fields {
-        return infer_mapping(table, &body).or_raise();
+    if !merged.keeps_fields {
+        if restores::may_have_other_columns(table) {
+            merged.expect_own_source().or_raise();
+        }
+        return infer_mapping(table, &merged.body).or_raise();
     }
+    let body = merged.body;
     let described = restores::describe_if_unchanged(table, || describe(table, &body).0);
     saved.definition.expect_no_new_fields(&described).or_raise();
     InferredBody { body, notices: Vec::new() }

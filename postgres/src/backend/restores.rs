@@ -173,8 +173,7 @@ pub fn describe_if_unchanged(
     table: &Table,
     describe: impl FnOnce() -> IndexDefinition,
 ) -> IndexDefinition {
-    let unbuilt = catalogue::stored(table.id()).filter(|it| it.0.generation(table.id()).is_none());
-    let Some((StoredRow { header, .. }, _)) = unbuilt else { return describe() };
+    let Some(StoredRow { header, .. }) = unbuilt_row(table) else { return describe() };
     if !header.is_bound {
         expect_match(&header, table).or_raise();
     }
@@ -185,6 +184,16 @@ pub fn describe_if_unchanged(
         raise(other_key_error(column));
     }
     described
+}
+
+/// Whether a restore may have given the stored body's names to other columns.
+pub fn may_have_other_columns(table: &Table) -> bool {
+    unbuilt_row(table)
+        .is_some_and(|it| !it.header.is_bound && expect_match(&it.header, table).is_err())
+}
+
+fn unbuilt_row(table: &Table) -> Option<StoredRow> {
+    catalogue::stored(table.id()).map(|it| it.0).filter(|it| it.generation(table.id()).is_none())
 }
 
 /// A superuser's statement is about to write `snapdex.indexes`.

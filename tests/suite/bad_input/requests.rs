@@ -80,13 +80,24 @@ fn spoil(random: &mut Random, value: &mut Value) {
     *value = random.pick(&serde_json::from_str::<Vec<Value>>(oddities).unwrap());
 }
 
-fn without_null_members(value: &Value) -> Value {
+/// The same query as OpenSearch reads it, in a form that SQL takes.
+fn spelt_out(value: &Value) -> Value {
     match value {
         Value::Object(members) => {
             let given = members.iter().filter(|(_, it)| !it.is_null());
-            given.map(|(name, it)| (name, without_null_members(it))).collect()
+            let mut whole: Value = given.map(|(name, it)| (name, spelt_out(it))).collect();
+            if let Some(Value::Object(clauses)) = whole.get_mut("bool") {
+                let has = |name| clauses.get(name).is_some_and(|it| *it != json!([]));
+                if !["must", "filter", "should"].into_iter().any(has) {
+                    clauses.retain(|name, _| name != "should" && name != "minimum_should_match");
+                }
+            }
+            if let Some(Value::Object(options)) = whole.get_mut("ids") {
+                options.entry("values").or_insert(json!([]));
+            }
+            whole
         }
-        Value::Array(elements) => elements.iter().map(without_null_members).collect(),
+        Value::Array(elements) => elements.iter().map(spelt_out).collect(),
         _ => value.clone(),
     }
 }
@@ -104,15 +115,14 @@ fn spoilt_searches_are_refused_or_answered_exactly() -> Result<()> {
         for node in 0..3000 {
             let mut body = random.search();
             spoil(&mut random, &mut body);
-            let whole = without_null_members(&body).to_string();
+            let same = spelt_out(&body).to_string();
             let body = body.to_string();
             let response = cluster.http(node).post("/t/_search", &body).context(body.clone())?;
             if response.status == 200 {
-                // SQL takes no `null` in a query, and no empty `should` by itself.
+                // SQL refuses a query that has lost a part.
                 match sql.scan("t", &body) {
                     Ok(_) => _ = sql.checked_search("t", &body)?,
                     Err(error) => {
-                        let same = whole.replace(r#""should":[]"#, r#""should":[],"must":[]"#);
                         ensure!(same != body, "{body} gets {error:#}");
                         expect_state(sql.search("t", &body), "22023")?;
                         expect_same_answer(&response.ok()?, &sql.checked_search("t", &same)?)?;

@@ -19,12 +19,28 @@ pub struct MergedBody {
     pub body: String,
     /// Whether its fields are the former body's. They must then still mean the columns that they did.
     pub keeps_fields: bool,
+    /// Whether its `_source` has the former body's `includes` or `excludes`.
+    keeps_source_names: bool,
+}
+
+impl MergedBody {
+    /// Call it if the former body's names may mean other columns now, as after a restore.
+    pub fn expect_own_source(&self) -> Result<()> {
+        if self.keeps_source_names {
+            refuse!(
+                "the names in the index's [_source] may no longer mean the columns that they did; give \
+                 its [includes] or [excludes] again in the body's [mappings]"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// The body that has what `given` says, and otherwise what `former` does.
 ///
 /// `aliases` are replaced as a whole. So are `mappings` that say which fields there are, apart from
-/// `_source`; any others only change the options that they give. Settings are replaced one by one, and a `null` resets one.
+/// `_source`; any others only change the options that they give. Settings are replaced one by one, and
+/// a `null` resets one.
 pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
     if given.trim().is_empty() {
         refuse!("the body is empty; to keep the index's definition, leave the body out");
@@ -42,6 +58,12 @@ pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
     }
     let mappings = given.read("mappings", object)?;
     let keeps_fields = !mappings.is_some_and(chooses_fields);
+    let is_kept = |name: &str| {
+        let former = body.get("mappings").map(|it| &it["_source"][name]);
+        let given = mappings.and_then(|it| it.get("_source")).map(|it| &it[name]);
+        former.is_some_and(|it| length(it) > 0) && given.is_none_or(Value::is_null)
+    };
+    let keeps_source_names = is_kept("includes") || is_kept("excludes");
     if let Some(mappings) = mappings {
         let former = member(&body, "mappings").and_then(Value::as_object);
         let mut merged = former.cloned().unwrap_or_default();
@@ -54,7 +76,7 @@ pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
         }
         body.insert("mappings".into(), merged.into());
     }
-    Ok(MergedBody { body: Value::from(body).to_string(), keeps_fields })
+    Ok(MergedBody { body: Value::from(body).to_string(), keeps_fields, keeps_source_names })
 }
 
 /// Whether `mappings` list their fields, or ask for them to be inferred.

@@ -81,6 +81,9 @@ fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Resu
         }
         "ids" => {
             let options = JsonOptions::new(kind, body, "values boost")?;
+            if context.rules.needs_whole_queries {
+                options.require("values")?;
+            }
             Ok(constant(ids(context, options.list("values"))?, boosted(options, boost)?))
         }
         "constant_score" => {
@@ -124,13 +127,7 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let options = JsonOptions::new("bool", body, known)?;
     options.only("adjust_pure_negative", "true")?;
     if context.rules.needs_whole_queries {
-        let has = |name| options.get(name).is_some();
-        if has("should") && options.list("should").is_empty() && !has("must") && !has("filter") {
-            refuse!(
-                "[should] is empty, so it would keep no row out; give it a query, or say \
-                 [match_none] or [match_all]"
-            );
-        }
+        expect_alternatives(options)?;
     }
     let boost = boosted(options, boost)?;
     let scored = |name| -> Result<Vec<Query>> {
@@ -155,6 +152,20 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         return Ok(Query::Bool(clauses));
     }
     clauses::with_minimum(clauses, options.read("minimum_should_match", text)?)
+}
+
+/// Refuses a `bool` that asks for one of its `should` and has none. OpenSearch takes it for every row.
+fn expect_alternatives(options: JsonOptions) -> Result<()> {
+    let minimum = options.read("minimum_should_match", text)?;
+    let asks =
+        options.get("should").is_some() || minimum.is_some_and(|it| !["0", "0%"].contains(&it));
+    if asks && ["must", "filter", "should"].iter().all(|name| options.list(name).is_empty()) {
+        refuse!(
+            "[should] is empty, so it would hide no row; give it a query, or say [match_none] or \
+             [match_all]"
+        );
+    }
+    Ok(())
 }
 
 fn dis_max(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {

@@ -69,10 +69,16 @@ impl Table {
             Ok((body, columns)) => (body, Ok(columns)),
             Err(error) => (next.body.clone(), Err(error)),
         };
-        Ok(Merged {
-            body: if is_whole { body } else { merge_bodies(&former.body, &body)?.body },
-            readable: if has_fields { columns } else { columns.and(former.readable) },
-        })
+        if is_whole {
+            return Ok(Merged { body, readable: columns });
+        }
+        let merged = merge_bodies(&former.body, &body)?;
+        let readable = match former.readable {
+            Err(_) if has_fields => merged.expect_own_source().map_err(Into::into).and(columns),
+            _ if has_fields => columns,
+            readable => columns.and(readable),
+        };
+        Ok(Merged { body: merged.body, readable })
     }
 
     /// The definition's body and its columns, by their present names.
