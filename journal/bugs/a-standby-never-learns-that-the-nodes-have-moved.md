@@ -1,11 +1,15 @@
-# A standby never learns that all the nodes have moved, though the status says that it can take over
+# A standby never learnt that all the nodes had moved
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: the promoted standby takes an indexed write. Or else the status has said beforehand that it could not take over. Got: it "waits for the search cluster's map to grant it the epoch" for good, since it dials only the nodes' old addresses.
+**How it showed.** All the nodes came back at new addresses, and were admitted. The status said that the standby could take over, but once promoted it waited for the epoch for good.
 
-**Cause,** as read from the code or the manual. New addresses are announced only to the roster and the holder.
+**Cause.** Nodes announce their addresses only to each other and to the holder. A standby follows the map only through nodes that it can find.
 
-**Test.** [`a_standby_never_learns_that_the_nodes_have_moved`](../../tests/known-issues/standbys/a_standby_never_learns_that_the_nodes_have_moved.py) has the steps, and is expected to fail.
+**Fix.** The primary answers each of a standby's applications for enrolment with the nodes' addresses.
+
+**Test.** `a_standby_takes_over_after_all_the_nodes_have_moved_at_once`.
+
+**Cost.** Each answer has the roster, twice a second. A standby that has not reached its primary since the move still cannot find the nodes.

@@ -32,6 +32,19 @@ fn nodes_that_have_all_moved_wait_for_an_operator_if_a_standby_is_enrolled() -> 
     expect_need_of_admission(cluster, |_, _| Ok(()))
 }
 
+#[test]
+fn a_database_that_restarts_finds_the_nodes_that_came_back_empty_at_new_addresses() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let nodes = ["node-1", "node-2", "node-3"];
+    nodes.iter().try_for_each(|name| cluster.readdress(name))?;
+    restart(&cluster, &nodes, |node| cluster.wipe(node))?;
+    expect_service(&cluster, 1)?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    expect_service(&cluster, 2)
+}
+
 fn expect_need_of_admission(
     mut cluster: Cluster,
     prepare: impl Fn(&Cluster, &str) -> Result<()>,

@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::record::{FolderId, Succession};
 use snapdex_protocol::state_file;
 use snapdex_tests::{Cluster, wait_for};
@@ -14,6 +15,7 @@ use super::failover::{
 use super::one_primary::{CLOSED_PORT, NODES, isolate, with_proxies};
 use super::repair::disconnect;
 use super::{assert_fails, restart_with};
+use crate::epochs::wait_for_problem;
 use crate::map_histories::restart;
 use crate::nodes::operate;
 
@@ -49,6 +51,26 @@ fn a_second_standby_takes_over_from_the_first_without_ever_having_followed_it() 
     cluster.kill("store-2")?;
     promote(&cluster, "store-3")?.run("DELETE FROM items WHERE id <= 50")?;
     expect_only_count(&cluster, 50)
+}
+
+#[test]
+fn a_standby_takes_over_after_all_the_nodes_have_moved_at_once() -> Result<()> {
+    let (mut cluster, _) = with_standbys(1)?;
+    let nodes = ["node-1", "node-2", "node-3"];
+    nodes.iter().try_for_each(|name| cluster.readdress(name))?;
+    restart(&cluster, &nodes, |_| Ok(()))?;
+    (0..3).try_for_each(|at| wait_for_problem(&cluster, at, "run `snapdex admit`").map(drop))?;
+    operate(&cluster, &["admit"])?;
+    let folder = cluster.process("store-2")?.dir.join("data/snapdex");
+    wait_for("the standby to follow the map", || {
+        let moved = NodeDiscovery::known_map(&folder).moved;
+        ensure!(moved.len() == nodes.len(), "only {moved:?} have moved");
+        Ok(())
+    })?;
+
+    cluster.kill("store-1")?;
+    promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id > 90")?;
+    expect_only_count(&cluster, 90)
 }
 
 #[test]

@@ -97,6 +97,26 @@ impl Message for AddressAnnouncement {
     const METHOD: u16 = 31;
 }
 
+/// Where a map has the nodes, each with whether it has moved. A primary tells its standbys, since no node
+/// announces itself to them.
+#[derive(Serialize, Deserialize)]
+pub struct NodeAddresses(Vec<(Member, bool)>);
+
+impl NodeAddresses {
+    /// Those of `map`.
+    pub fn of(map: &ClusterMap) -> NodeAddresses {
+        let nodes = map.roster.iter();
+        NodeAddresses(
+            nodes.map(|(id, it)| (it.info.member.clone(), map.moved.contains(id))).collect(),
+        )
+    }
+
+    /// Has `network` look for the nodes there too.
+    pub fn tell(&self, network: &Network) {
+        self.0.iter().for_each(|(node, has_moved)| learn(network, node, *has_moved));
+    }
+}
+
 /// This process's knowledge of the cluster's members. Clones share it.
 #[derive(Clone)]
 pub struct NodeDiscovery {
@@ -284,9 +304,7 @@ fn update_peers(network: &Network, last: &ClusterMap, map: &ClusterMap) {
         let removed = last.roster.keys().filter(|node| !map.roster.contains_key(node));
         removed.for_each(|&node| network.forget(node));
     }
-    for (node, entry) in &map.roster {
-        learn(network, &entry.info.member, map.moved.contains(node));
-    }
+    NodeAddresses::of(map).tell(network);
     network.cluster().identity.follow(&map.record, map.protocol_version());
     network.learn_stores();
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Result;
 
+use crate::discovery::NodeAddresses;
 pub use crate::map::record::{
     Adoption, DatabaseRecord, EnrolledServer, Enrolment, Epoch, Floor, FolderId, Seat, Terms,
 };
@@ -33,7 +34,7 @@ requests! {
     Forward<RaiseFloors> = 94 => <RaiseFloors as Request>::Reply;
     // To a server.
     Testify = 86 => Testimony;
-    ApplyForEnrolment = 87 => ();
+    ApplyForEnrolment = 87 => Option<NodeAddresses>;
     JoinCluster = 88 => ();
     Detach = 89 => Result<()>;
     ShareGrant = 90 => Option<Epoch>;

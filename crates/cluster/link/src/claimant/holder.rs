@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use snapdex_protocol::Member;
+use snapdex_protocol::discovery::NodeAddresses;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{
     ApplyForEnrolment, ChangeEnrolment, Epoch, Floor, FolderId, HolderAnnouncement, RaiseFloors,
@@ -142,15 +143,16 @@ impl Claimant {
         floors.collect()
     }
 
-    /// Notes a standby's application, if its log is a part of this server's.
-    pub(super) async fn consider(&self, application: ApplyForEnrolment) {
-        let Some(server) = self.0.server.get().filter(|_| self.serving_epoch().is_some()) else {
-            return;
-        };
-        if server.contains(application.floor).await == Some(true) {
-            let address = application.process.member.address.clone();
-            self.0.applications.lock().insert(address, (application, Instant::now()));
+    /// Notes a standby's application, if its log is a part of this server's, and tells it where the
+    /// nodes are.
+    pub(super) async fn consider(&self, application: ApplyForEnrolment) -> Option<NodeAddresses> {
+        let server = self.0.server.get().filter(|_| self.serving_epoch().is_some())?;
+        if !server.contains(application.floor).await? {
+            return None;
         }
+        let address = application.process.member.address.clone();
+        self.0.applications.lock().insert(address, (application, Instant::now()));
+        Some(NodeAddresses::of(&self.0.discovery.map.get()))
     }
 
     /// Enrols the standbys that apply, and has those that are silent marked as absent. It never returns.

@@ -48,7 +48,8 @@ impl Claimant {
             self.stand(tenure, Standing::Standby { is_enrolled });
             if let Some((folder, floor)) = folder.zip(server.floor().await) {
                 let application = ApplyForEnrolment { process: process.clone(), folder, floor };
-                self.call_holder(&application, APPLICATION_TIMEOUT).await;
+                let nodes = self.call_holder(&application, APPLICATION_TIMEOUT).await.flatten();
+                nodes.inspect(|nodes| nodes.tell(&self.0.discovery.network));
             }
             let pause = if is_enrolled { APPLICATION_INTERVAL } else { FIRST_APPLICATION_INTERVAL };
             let epoch = map.record.epoch;

@@ -62,13 +62,15 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, witnesses: &Witnesses, 
                     continue;
                 };
                 // Each first map is followed by a new epoch, so this orders maps of several histories too.
-                let earlier_maps = earlier_maps.into_iter().map(|(_, map)| map);
-                let latest = earlier_maps.max_by_key(|map| (map.record.epoch.number, map.version));
+                let earlier_maps = earlier_maps.iter().map(|(_, map)| &**map);
+                let latest =
+                    earlier_maps.clone().max_by_key(|map| (map.record.epoch.number, map.version));
                 tracing::info!("no node has a map, so the cluster is new");
                 let record = hearing.latest_record().cloned().unwrap_or_default();
                 let record = DatabaseRecord { adoption: None, ..record };
                 let mut map = ClusterMap { record, ..first_map(roll) };
-                map.inherit(&latest.unwrap_or_default());
+                map.inherit(latest.unwrap_or(&ClusterMap::default()));
+                earlier_maps.for_each(|earlier| note_moved_nodes(&mut map, earlier));
                 discovery.map.offer_hint(Arc::new(map));
             }
             Err(awaited) if Instant::now() >= next_warning => {
@@ -124,6 +126,15 @@ fn removed<'a>(stores: impl Iterator<Item = &'a ClusterDescription> + Clone) -> 
         with_maps.clone().flat_map(|store| store.removed.iter().flatten().copied()).collect();
     with_maps.flat_map(|store| &store.nodes).for_each(|node| _ = removed.remove(&node.id()));
     removed
+}
+
+/// A process prefers the address that it was configured with, unless the map says that the node has moved.
+fn note_moved_nodes(map: &mut ClusterMap, earlier: &ClusterMap) {
+    let moved = map.roster.iter().filter(|&(node, now)| {
+        let then = earlier.roster.get(node);
+        earlier.moved.contains(node) || then.is_some_and(|then| then.info.member != now.info.member)
+    });
+    map.moved.extend(moved.map(|(&node, _)| node));
 }
 
 fn first_map(BootstrapNodes { nodes, removed }: BootstrapNodes) -> ClusterMap {
