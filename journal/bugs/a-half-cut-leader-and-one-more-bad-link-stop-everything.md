@@ -1,11 +1,15 @@
-# A shard's leader that is cut off from the database and from one peer stops all commits, if the other peer is cut off from the database too
+# A half-cut leader and one more bad link stopped all commits
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: after a pause, node-3 leads the shards, and both work. Got: node-2 goes on leading its shards, so every commit fails for as long as the cut lasts. With MODE=managed every search fails instead.
+**How it showed.** Two of three nodes could not reach the database, and one of those could not reach the third node either. It went on leading its shards, so every commit failed for as long as the links were bad.
 
-**Cause,** as read from the code or the manual. A leader hands over only to a fitter follower that it reaches, and the other follower goes on hearing from it.
+**Cause.** A leader handed over only to a fitter follower that it reached. The one that it reached was cut off too.
 
-**Test.** [`a_half_cut_leader_and_one_more_bad_link_stop_everything`](../../tests/known-issues/nodes/a_half_cut_leader_and_one_more_bad_link_stop_everything.py) has the steps, and is expected to fail.
+**Fix.** Of two members that are both cut off, the one with fewer silent peers is the fitter. It then hands over again. Commits resume after 7 s.
+
+**Test.** `leadership_reaches_the_only_fit_member_through_one_that_is_cut_off_too`.
+
+**Cost.** While the database is down, a broken link between two nodes can move leadership for nothing. The count is of all peers, so in a larger cluster a follower with other broken links may still be passed over.

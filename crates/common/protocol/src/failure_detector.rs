@@ -291,10 +291,14 @@ impl DetectorState {
         let missed = self.links.iter().filter(|(_, link)| link.is_cross_tier && !works(link));
         // An id is a hash of a name already.
         let digest = missed.map(|(id, _)| id.0).reduce(u64::wrapping_add);
+        let is_silent_peer = |link: &&PeerConnectionHealth| {
+            !link.is_cross_tier && link.silent_rounds(self.round) >= REPORTED_ROUNDS
+        };
         self.fitness = LeaderFitness {
             unreachable_groups: unreachable_groups as u32,
             unreachable_nodes: unreachable_nodes as u32,
             unreachable_digest: map.and(digest),
+            silent_peers: self.links.values().filter(is_silent_peer).count() as u32,
             network_latency: median(
                 served.into_iter().filter_map(PeerConnectionHealth::round_trip),
             ) + median(peers.filter_map(PeerConnectionHealth::round_trip)),

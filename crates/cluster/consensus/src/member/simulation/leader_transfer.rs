@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use snapdex_protocol::fitness::LeaderFitness;
 
-use super::scenarios::{A, B, C};
+use super::scenarios::{A, B, C, split};
 use super::simulated_group::SimulatedGroup;
 use crate::member::Proposal;
 use crate::types::{Options, StartMode, WorkAtRisk};
@@ -18,6 +18,7 @@ const fn slow(millis: u64) -> LeaderFitness {
         stolen_percent: 0,
         probe_round: None,
         unreachable_digest: None,
+        silent_peers: 0,
         network_latency: Duration::from_millis(millis),
         disk_latency: Duration::ZERO,
     }
@@ -46,6 +47,19 @@ fn elections(
         world.run(1);
     }
     world.member(A).unwrap().status().term - before
+}
+
+#[test]
+fn leadership_reaches_the_only_fit_member_through_one_that_is_cut_off_too() {
+    let mut world = group();
+    split(&mut world, &[&[A, B], &[B, C]]);
+    let fitness = [
+        LeaderFitness { silent_peers: 1, ..CUT_OFF },
+        CUT_OFF,
+        LeaderFitness { silent_peers: 1, ..slow(0) },
+    ];
+    assert_eq!(elections(&mut world, 300, |_, at, _| fitness[at]), 2);
+    assert!(world.leads(C));
 }
 
 #[test]
