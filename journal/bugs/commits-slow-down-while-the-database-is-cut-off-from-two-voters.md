@@ -1,11 +1,15 @@
-# While the database is cut off from two voters of three, commits go on at a twentieth of their rate
+# Commits went on at a twentieth of their rate while the database was cut off from two voters of three
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: about as many commits with two links cut as with one. Got: 2,200 a second, against 45,000 on an idle machine.
+**How it showed.** 256 clients made 2,200 commits a second, against 45,000 with one voter cut off.
 
-**Cause,** as read from the code or the manual. Each confirmation of the epoch probably waits out `NODE_AFTER` before it asks through a node.
+**Cause.** Each confirmation of the epoch gave the voters 50 ms to agree before it went through a node, although too few of them could answer. A node's confirmations for searches did the same.
 
-**Test.** [`commits_slow_down_while_the_database_is_cut_off_from_two_voters`](../../tests/known-issues/nodes/commits_slow_down_while_the_database_is_cut_off_from_two_voters.py) has the steps, and is expected to fail.
+**Fix.** Neither waits while too many voters are known to be down.
+
+**Test.** `voters_are_not_waited_for_while_too_many_are_down` checks the rule. No test checks the rate.
+
+**Cost.** None.

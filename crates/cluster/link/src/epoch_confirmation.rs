@@ -96,7 +96,7 @@ impl ConfirmationRounds {
                 logged
             };
             let through_node = async {
-                if stamp.is_some() {
+                if stamp.is_some() && VoterPoll::may_agree(&map, is_down) {
                     let _ = timeout(NODE_AFTER, has_dissent.notified()).await;
                 }
                 let first = *quickest_node.lock();

@@ -71,6 +71,13 @@ impl VoterPoll {
         VoterPoll { me, quickest: Mutex::default(), was_slow: AtomicBool::default() }
     }
 
+    /// Whether enough of the voters of `map` may answer. If not, a caller should turn to its other way at
+    /// once, or every round would first wait for them in vain.
+    pub fn may_agree(map: &ClusterMap, is_down: impl Fn(MemberId) -> bool) -> bool {
+        let up = map.map_voters.iter().filter(|&&voter| !is_down(voter)).count();
+        EpochStamp::of(map).is_some() && up >= map.map_voters.len().div_ceil(2)
+    }
+
     /// Waits until every majority of the voters of `map` has one whose log ends with that map's stamp,
     /// which may be never. `logged_stamp` asks one voter.
     pub async fn await_agreement<F: Future<Output = Option<EpochStamp>>>(
@@ -142,6 +149,14 @@ mod tests {
         assert_eq!(round(&poll, &[3, 4, 5]).await, Some(HEDGE_AFTER));
         assert_eq!(round(&poll, &[3, 4, 5]).await, Some(Duration::ZERO));
         assert_eq!(round(&poll, &[4, 5]).await, None);
+    }
+
+    #[test]
+    fn voters_are_not_waited_for_while_too_many_are_down() {
+        let map_voters = (1..=3).map(MemberId).collect();
+        let map = ClusterMap { version: 1, map_voters, ..ClusterMap::default() };
+        assert!(VoterPoll::may_agree(&map, |MemberId(id)| id == 1));
+        assert!(!VoterPoll::may_agree(&map, |MemberId(id)| id <= 2));
     }
 
     #[tokio::test(start_paused = true)]

@@ -181,12 +181,12 @@ impl EpochPoll {
         let mut maps = self.voter.discovery.map.subscribe();
         loop {
             let map = maps.borrow_and_update().clone();
-            let is_down = |voter| self.network.is_down(voter);
+            let is_down = |voter| voter != self.voter.me && self.network.is_down(voter);
             let ask = |voter| self.logged_stamp(voter);
             tokio::select! {
                 biased;
                 () = self.voters.await_agreement(&map, is_down, ask) => return map.record.epoch,
-                epoch = self.ask_leader(&map, EpochStamp::of(&map).is_some()) => return epoch,
+                epoch = self.ask_leader(&map, VoterPoll::may_agree(&map, is_down)) => return epoch,
                 _ = async { maps.wait_for(|now| !has_same_answer(now, &map)).await.is_ok() } => {}
             }
         }
@@ -199,8 +199,8 @@ impl EpochPoll {
         }
     }
 
-    async fn ask_leader(&self, map: &ClusterMap, are_voters_asked: bool) -> Epoch {
-        if are_voters_asked {
+    async fn ask_leader(&self, map: &ClusterMap, may_voters_agree: bool) -> Epoch {
+        if may_voters_agree {
             sleep(LEADER_AFTER).await;
         }
         let members = map.member_nodes(ReplicaGroup::Map);
