@@ -1,6 +1,6 @@
 # A distant database never got its epoch back after a restart
 
-Harm: hang or outage
+Harm: hang
 State: fixed
 Found by: an independent tester (a model)
 

@@ -1,6 +1,6 @@
 # A build over a slow link deposed the store that was building
 
-Harm: hang or outage
+Harm: hang
 State: fixed
 Found by: an independent tester (a model)
 

@@ -1,6 +1,6 @@
 # A bulk update over a slow link took its shards down
 
-Harm: hang or outage
+Harm: hang
 State: fixed
 Found by: an independent tester (a model)
 

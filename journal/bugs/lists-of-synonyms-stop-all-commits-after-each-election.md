@@ -1,11 +1,15 @@
-# Each index with a long list of synonyms adds a quarter of a second to every election or restart of the database
+# Long lists of synonyms lengthened every election and restart of the database
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester (a model)
 
-**How it showed.** Expected: the second pause is at most 3 s longer than the first. Got: about 1 s, and then 8 to 14 s of "this store is taking over". A restart of PostgreSQL with such indexes shows the same.
+**How it showed.** With 30 indexes of 20,000 synonyms each, an election of a store stopped all sessions for 8 to 14 s, against 1 s without them.
 
-**Cause,** as read from the code or the manual. `Index::new` compiles all of an index's analysers, even those that only searches use, for one index after another.
+**Cause.** A new link compiled every index's analysers, to learn how much they multiply a text. It needs that for the limit on rows, and for the window of bulk work.
 
-**Test.** [`lists_of_synonyms_stop_all_commits_after_each_election`](../../tests/known-issues/nodes/lists_of_synonyms_stop_all_commits_after_each_election.py) has the steps, and is expected to fail.
+**Fix.** Both are found when they are first needed. That election now takes 0.8 s.
+
+**Test.** `a_link_starts_without_compiling_any_analyser`.
+
+**Cost.** The first write to such an index after a takeover waits for its analysers, a quarter of a second.

@@ -1,6 +1,6 @@
 # One large row stopped its shard for good on a slow network
 
-Harm: hang or outage
+Harm: hang
 State: fixed
 Found by: an independent tester (a model)
 

@@ -51,7 +51,7 @@ pub fn stream() -> ChangeStream {
         stores: Vec::new(),
     });
     let replicas = ShardReplicas::new(network, CachedMap::default(), SHARD, Incarnation(1));
-    ChangeStream::new(replicas, &map().routings[&GENERATION].definition)
+    ChangeStream::new(replicas, &map().routings[&GENERATION].definition.clone().into())
 }
 
 /// A sound follower.

@@ -3,8 +3,8 @@
 //! A replica must apply whatever is in its log, and indexes a row in one step. So a row that would
 //! take a node past its limit, and do so again after each restart, can only be refused here.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use snapdex_schema::{Document, ErrorKind, IndexDefinition, Result, Row};
@@ -31,7 +31,8 @@ pub struct NodeMemory {
 pub struct RowLimit {
     pub memory: NodeMemory,
     definition: Arc<IndexDefinition>,
-    max_bytes_per_byte: usize,
+    /// Finding it compiles the index's analysers, which no takeover should wait for.
+    max_bytes_per_byte: Arc<OnceLock<usize>>,
 }
 
 impl NodeMemory {
@@ -68,13 +69,13 @@ impl NodeMemory {
 
 impl RowLimit {
     pub fn new(memory: NodeMemory, definition: Arc<IndexDefinition>) -> RowLimit {
-        let max_bytes_per_byte = definition.mapping.max_indexing_bytes_per_byte();
-        RowLimit { memory, definition, max_bytes_per_byte }
+        RowLimit { memory, definition, max_bytes_per_byte: Arc::default() }
     }
 
     /// Whether every row of this size is within the limit, whatever it holds.
     pub fn admits_any_of(&self, size_bytes: usize) -> bool {
-        size_bytes.saturating_mul(self.max_bytes_per_byte) <= self.bytes()
+        let find = || self.definition.mapping.max_indexing_bytes_per_byte();
+        size_bytes.saturating_mul(*self.max_bytes_per_byte.get_or_init(find)) <= self.bytes()
     }
 
     /// Returns how many bytes of ordinary rows take as long to index, if the row is a large one.

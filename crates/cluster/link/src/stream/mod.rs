@@ -26,6 +26,7 @@ mod sender;
 mod waiters;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
@@ -79,10 +80,8 @@ pub struct ChangeStream {
     /// Tells the sender that no answer to what it has sent so far counts. Like `state`, it changes
     /// only under the lock of `waiters`.
     voided: watch::Sender<()>,
+    /// When more last became durable, or was seen to be on its way there.
     advanced_at: Mutex<Instant>,
-    /// When the leader last reported having applied more. One batch of a view's backfill can make so
-    /// many documents that its answer takes minutes.
-    applied_at: Mutex<Instant>,
     /// Whether a writer has waited for [`BLOCKED_WRITER_DELAY`] since this was last asked.
     has_blocked_writer: AtomicBool,
     outage: OutageDetector,
@@ -105,8 +104,9 @@ pub struct ReplicationProgress {
 }
 
 impl ChangeStream {
-    pub fn new(replicas: ShardReplicas, definition: &IndexDefinition) -> Self {
+    pub fn new(replicas: ShardReplicas, definition: &Arc<IndexDefinition>) -> Self {
         let shard = replicas.shard;
+        let analysed = definition.clone();
         let capacity_bytes =
             (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
         ChangeStream {
@@ -122,12 +122,11 @@ impl ChangeStream {
             waiters: Mutex::default(),
             voided: watch::Sender::default(),
             advanced_at: Mutex::new(Instant::now()),
-            applied_at: Mutex::new(Instant::now()),
             has_blocked_writer: AtomicBool::new(false),
             outage: OutageDetector::default(),
             disk_gate: DiskGate::default(),
             urgent_debt: ReplicaDebt::urgent(),
-            bulk_debt: ReplicaDebt::bulk(definition.shards, definition.mapping.text_growth()),
+            bulk_debt: ReplicaDebt::bulk(definition.shards, move || analysed.mapping.text_growth()),
             replicas,
             undurable_bytes: AtomicUsize::new(0),
             unapplied_aborts: Mutex::default(),

@@ -9,6 +9,7 @@
 //! - While they get nowhere, a little still passes each second. So all work ends, and no client times out.
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use snapdex_mvcc::Serial;
@@ -49,9 +50,13 @@ pub enum Work {
 /// What one kind of work has sent to one shard, and the replicas have yet to deal with.
 pub struct ReplicaDebt {
     work: Work,
-    max_window_bytes: usize,
-    resting_window_bytes: usize,
+    windows: LazyLock<Windows, Box<dyn FnOnce() -> Windows + Send>>,
     ledger: watch::Sender<Ledger>,
+}
+
+struct Windows {
+    max_bytes: usize,
+    resting_bytes: usize,
 }
 
 #[derive(Default)]
@@ -83,25 +88,29 @@ impl Ledger {
 
 impl ReplicaDebt {
     pub fn urgent() -> ReplicaDebt {
-        ReplicaDebt::new(Work::Urgent, URGENT_WINDOW_BYTES, URGENT_WINDOW_BYTES)
+        let bytes = URGENT_WINDOW_BYTES;
+        ReplicaDebt::new(Work::Urgent, move || Windows { max_bytes: bytes, resting_bytes: bytes })
     }
 
-    /// For one of so many shards, whose analysers multiply a text by `text_growth`.
-    pub fn bulk(shards: u16, text_growth: usize) -> ReplicaDebt {
-        let share_of = |bytes: usize| {
-            let of_ordinary_rows = (bytes / usize::from(shards)).min(MAX_BULK_WINDOW_BYTES);
-            (of_ordinary_rows / text_growth.div_ceil(ORDINARY_TEXT_GROWTH))
-                .max(MIN_BULK_WINDOW_BYTES)
-        };
-        ReplicaDebt::new(Work::Bulk, share_of(BULK_BYTES), share_of(RESTING_BULK_BYTES))
+    /// For one of so many shards, whose analysers multiply a text by `text_growth`. That compiles them,
+    /// which no takeover should wait for, so it is called only when there is bulk work.
+    pub fn bulk(shards: u16, text_growth: impl FnOnce() -> usize + Send + 'static) -> ReplicaDebt {
+        ReplicaDebt::new(Work::Bulk, move || {
+            let divisor = text_growth().div_ceil(ORDINARY_TEXT_GROWTH);
+            let share_of = |bytes: usize| {
+                let of_ordinary_rows = (bytes / usize::from(shards)).min(MAX_BULK_WINDOW_BYTES);
+                (of_ordinary_rows / divisor).max(MIN_BULK_WINDOW_BYTES)
+            };
+            Windows { max_bytes: share_of(BULK_BYTES), resting_bytes: share_of(RESTING_BULK_BYTES) }
+        })
     }
 
-    fn new(work: Work, max_window_bytes: usize, resting_window_bytes: usize) -> ReplicaDebt {
-        let ledger = Ledger { window_bytes: max_window_bytes, ..Ledger::default() };
+    fn new(work: Work, windows: impl FnOnce() -> Windows + Send + 'static) -> ReplicaDebt {
+        // The first change sets the real window.
+        let ledger = Ledger { window_bytes: MIN_BULK_WINDOW_BYTES, ..Ledger::default() };
         ReplicaDebt {
             work,
-            max_window_bytes,
-            resting_window_bytes,
+            windows: LazyLock::new(Box::new(windows)),
             ledger: watch::Sender::new(ledger),
         }
     }
@@ -124,8 +133,8 @@ impl ReplicaDebt {
                 ledger.floor_bytes = (ledger.floor_bytes - bytes as isize).max(least);
             }
             ledger.window_bytes = limit_bytes.min(match ledger.is_resting {
-                true => self.resting_window_bytes,
-                false => self.max_window_bytes,
+                true => self.windows.resting_bytes,
+                false => self.windows.max_bytes,
             });
             ledger.owed_bytes += bytes;
             ledger.filling = (ledger.filling.0.max(last), ledger.filling.1 + bytes);
@@ -139,7 +148,7 @@ impl ReplicaDebt {
     }
 
     fn floor_bytes(&self) -> isize {
-        (self.max_window_bytes / FLOOR_DIVISOR) as isize
+        (self.windows.max_bytes / FLOOR_DIVISOR) as isize
     }
 
     /// Asks the replicas about one slice after another. `durable` says how far the stream is that.
@@ -243,7 +252,7 @@ mod tests {
     }
 
     async fn sent_in_bulk(replicas: Replicas) -> u64 {
-        sent(ReplicaDebt::bulk(6, 1), replicas, 8 << 10).await
+        sent(ReplicaDebt::bulk(6, || 1), replicas, 8 << 10).await
     }
 
     #[tokio::test(start_paused = true)]
@@ -266,7 +275,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stuck_replicas_are_sent_little_even_in_large_rows() {
         assert_eq!(sent_in_bulk(Replicas::default()).await, 2);
-        assert_eq!(sent(ReplicaDebt::bulk(6, 1), Replicas::default(), MIB).await, 16);
+        assert_eq!(sent(ReplicaDebt::bulk(6, || 1), Replicas::default(), MIB).await, 16);
     }
 
     #[tokio::test(start_paused = true)]

@@ -82,8 +82,7 @@ impl ChangeStream {
                     CallEvent::Answered(answer) => (answer, true),
                     CallEvent::FoundLeader(answer) => (answer, false),
                     CallEvent::Moved => {
-                        self.outage.record_progress();
-                        *self.advanced_at.lock() = Instant::now();
+                        self.record_movement();
                         continue;
                     }
                 },

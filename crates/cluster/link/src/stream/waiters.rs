@@ -133,8 +133,7 @@ impl ChangeStream {
     async fn wait_while_advancing(&self, mut woken: oneshot::Receiver<()>) -> bool {
         let mut deadline = Instant::now() + PROGRESS_TIMEOUT;
         while timeout_at(deadline, &mut woken).await.is_err() {
-            let advanced_at = *self.advanced_at.lock();
-            deadline = advanced_at.max(*self.applied_at.lock()) + PROGRESS_TIMEOUT;
+            deadline = *self.advanced_at.lock() + PROGRESS_TIMEOUT;
             if deadline <= Instant::now() {
                 return false;
             }
@@ -176,10 +175,13 @@ impl ChangeStream {
 
     /// Records what the shard's replicas have reported. Call it about once per second.
     pub fn record_replication(&self, replicated: ReplicationProgress) {
-        let before = self.replicated.send_replace(replicated);
-        if before.at_leader.is_some() && replicated.at_leader > before.at_leader {
-            *self.applied_at.lock() = Instant::now();
-        }
+        self.replicated.send_replace(replicated);
+    }
+
+    /// Notes that batches are on their way to being durable, so that nobody gives up on them.
+    pub(super) fn record_movement(&self) {
+        self.outage.record_progress();
+        *self.advanced_at.lock() = Instant::now();
     }
 
     /// Whether the stream has ended because the shard lacks changes that cannot be sent again.

@@ -57,6 +57,11 @@ pub struct DeliveredBatch {
 impl FakeCluster {
     /// Every node holds every shard.
     pub async fn new(shards: u16) -> FakeCluster {
+        FakeCluster::of(definition(shards)).await
+    }
+
+    pub async fn of(definition: IndexDefinition) -> FakeCluster {
+        let shards = definition.shards;
         let mut listeners = Vec::new();
         let mut nodes = Vec::new();
         for name in NODES {
@@ -67,7 +72,6 @@ impl FakeCluster {
         }
         let cluster = cluster_of(nodes);
         let generation = Generation(1);
-        let definition = definition(shards);
         let layout = IndexRouting {
             generation,
             definition: definition.clone(),

@@ -10,10 +10,10 @@ use futures::FutureExt;
 use snapdex_mvcc::{Change, Command, Incarnation, RolledBackCommands, Serial};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::to_node::{AppliedSerial, NotLeader};
-use snapdex_schema::Key;
+use snapdex_schema::{Field, FieldType, Key, KeyType, Mapping, PrimaryKey};
 use tokio::task::coop::unconstrained;
 
-use self::fake_cluster::{FakeCluster, INCARNATION, NODES, TITLE_BYTES};
+use self::fake_cluster::{FakeCluster, INCARNATION, NODES, TITLE_BYTES, definition};
 
 /// The node here answers only when the writer can go no further, so no node could be slower.
 #[tokio::test]
@@ -46,6 +46,16 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
     }
     let commit = transaction.prepare().await.unwrap().unwrap();
     assert!(commit.marks.iter().map(|mark| mark.serial).eq([Serial(ROWS as u64)]));
+}
+
+/// A long list of synonyms takes a quarter of a second. Looking this analyser up would panic.
+#[tokio::test]
+async fn a_link_starts_without_compiling_any_analyser() {
+    let mut title = Field::new("title", FieldType::Text);
+    title.options.analyzer = Some("undefined".into());
+    let mut definition = definition(1);
+    definition.mapping = Mapping::plain(PrimaryKey::single("id", KeyType::Int), [title]);
+    assert!(!FakeCluster::of(definition).await.index.is_down());
 }
 
 #[tokio::test]
