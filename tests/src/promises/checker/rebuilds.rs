@@ -6,8 +6,11 @@ use std::collections::HashMap;
 
 use super::{CheckResult, Promise};
 use crate::promises::history::{
-    HitsPage, ReadChannel, RecordedRead, RequestError, RunHistory, Takeover, TimeSpan,
+    HitsPage, Micros, ReadChannel, RecordedRead, RequestError, RunHistory, Takeover, TimeSpan,
 };
+
+/// A pin whose index is gone ends after this long without use.
+const ORPHANED_PIN_TIMEOUT: Micros = 30_000_000;
 
 /// Checks that each snapshot is answered with one mapping, and that the index had it then.
 pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
@@ -39,7 +42,12 @@ pub fn excuses(record: &RunHistory, read: &RecordedRead, refusal: &RequestError)
     if !refusal.is_no_index() {
         let is_closed = refusal.is_not_found() && !is_fresh_by_http(read);
         let is_deposed = record.deposed.contains_key(&read.snapshot.number);
-        return is_closed && (is_deposed || record.recoveries.iter().any(meets));
+        let commits = record.takeovers.iter().map(|takeover| &takeover.commit);
+        let is_orphan = record.is_pinned(read) && commits.chain(&record.rebuilds).any(meets);
+        return is_closed
+            && (is_deposed
+                || record.recoveries.iter().any(meets)
+                || (is_orphan && idle_time(record, read) >= ORPHANED_PIN_TIMEOUT));
     }
     let leaves_it_behind = |takeover: &Takeover| {
         let is_older = taken < takeover.built;
@@ -49,6 +57,17 @@ pub fn excuses(record: &RunHistory, read: &RecordedRead, refusal: &RequestError)
     // A plain `SELECT` needs no index.
     read.via != ReadChannel::Select
         && (record.rebuilds.iter().any(meets) || record.takeovers.iter().any(leaves_it_behind))
+}
+
+/// The longest that the pin of `read` can have gone without use before it.
+fn idle_time(record: &RunHistory, read: &RecordedRead) -> Micros {
+    let is_use = |other: &&RecordedRead| {
+        other.token == read.token
+            && other.span.until < read.span.until
+            && other.reply.as_ref().err().is_none_or(RequestError::is_no_index)
+    };
+    let last_use = record.reads.iter().filter(is_use).map(|other| other.span.from).max();
+    read.span.until - last_use.unwrap_or(read.snapshot.taken.from)
 }
 
 /// A node takes another snapshot for such a search if it has to.
