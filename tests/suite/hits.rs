@@ -151,8 +151,16 @@ fn run_the_sqlalchemy_example(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Its first page would fuse only some of the matches, and yet not be full.
+fn a_collapsed_hybrid_needs_a_depth(sql: &mut Sql) {
+    let hybrid = json!({"hybrid": {"queries": [{"match": {"title": "lamp"}}]}});
+    let search = hits(json!({"query": hybrid, "collapse": {"field": "price"}}));
+    assert_fails(sql.run(&format!("SELECT * FROM {search}")), "22023", "[pagination_depth]");
+}
+
 fn check(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     every_match_is_returned_in_order(sql)?;
+    a_collapsed_hybrid_needs_a_depth(sql);
     every_page_has_the_statements_snapshot(cluster, sql)?;
     a_body_may_have_any_type(cluster, sql)?;
     run_the_sqlalchemy_example(cluster)

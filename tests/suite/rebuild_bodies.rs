@@ -87,6 +87,13 @@ fn keeps_what_is_left_out(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     assert_eq!(found(cluster, "name")?, (json!(2), json!({"name": "walkers", "id": 1})));
 
     rebuild(cluster, &json!({"mappings": first_body()["mappings"]}))?;
+    rebuild(cluster, &json!({"mappings": {"_source": {"excludes": ["town", "pass*"]}}}))?;
+    build(cluster, "SELECT snapdex.rebuild_index('people')")?;
+    mappings["properties"]["password_hash"] = json!({"type": "keyword"});
+    rebuild(cluster, &json!({"mappings": mappings}))?;
+    assert_eq!(found(cluster, "name")?, (json!(2), json!({"name": "walkers", "id": 1})));
+
+    rebuild(cluster, &json!({"mappings": first_body()["mappings"]}))?;
     expect_state(rebuild(cluster, &json!({"settings": {"number_of_shards": 0}})), "22023")?;
     rebuild(cluster, &json!({"settings": {"number_of_shards": null}}))?;
     assert_eq!(found(cluster, "name")?, (json!(1), json!({"name": "walkers"})));

@@ -177,7 +177,8 @@ fn a_key_or_an_address_may_be_spelt_as_sql_takes_it() -> Result<()> {
         ("b", "inet", "10.0.0.1", "10.0.0.1/32"),
         ("c", "inet", "10.0.0.1", "010.000.000.001"),
         ("d", "cidr", "192.168.1.0/24", "192.168.1/24"),
-        ("e", "citext", "Ann@x", "ann@X"),
+        ("e", "cidr", "10.0.0.0/8", "10/8"),
+        ("f", "citext", "Ann@x", "ann@X"),
     ] {
         sql.run(&format!(
             "CREATE TABLE {table} (k {kind} PRIMARY KEY); INSERT INTO {table} VALUES ('{stored}');
@@ -194,5 +195,16 @@ fn a_key_or_an_address_may_be_spelt_as_sql_takes_it() -> Result<()> {
             assert_eq!(ids(&response), [stored], "{query}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_point_that_is_no_place_is_listed_as_ignored() -> Result<()> {
+    let rows = "(1, point(151.2, -33.9)), (2, point(-33.9, 151.2))";
+    let fields = json!({"place": {"type": "geo_point"}});
+    let cluster = start(Cluster::options(), "place point", rows, fields)?;
+    let response = search(&cluster, json!({"query": {"exists": {"field": "_ignored"}}}))?;
+    assert_eq!(ids(&response), ["2"]);
+    assert_eq!(response["hits"]["hits"][0]["_ignored"], json!(["place"]));
     Ok(())
 }

@@ -322,6 +322,11 @@ fn the_metrics_count_a_row_secured_tables_rows_only_for_the_admin() -> Result<()
     cluster.sql()?.run("ALTER TABLE mixed ENABLE ROW LEVEL SECURITY")?;
     wait_for("no count", || (!counts(&stranger)?).then_some(()).context("it is shown"))?;
     assert!(counts(&admin)?);
+    let shown = stranger.get("/metrics")?.text;
+    for line in shown.lines().filter(|line| line.contains(r#"index="mixed",shard="#)) {
+        let harmless = ["position{", "leading{", "horizon{", "orphaned_side_records{"];
+        assert!(harmless.iter().any(|name| line.starts_with(&format!("snapdex_{name}"))), "{line}");
+    }
     Ok(())
 }
 

@@ -31,6 +31,8 @@ pub struct IndexDescriptor {
     pub definition: Arc<IndexDefinition>,
     /// The position of its backfill, if it replaced a committed index.
     pub rebuilt_at: Option<Position>,
+    /// The JSON of its mapping's `_source`, whose patterns also apply to the columns that a rebuild adds.
+    pub source_options: Option<String>,
 }
 
 /// Where an index's key, routing value and columns are in its table's rows.
@@ -46,9 +48,12 @@ impl IndexDescriptor {
     pub fn of(table: &Table) -> Option<IndexDescriptor> {
         let ((generation, answers_since, definition), rest) =
             postcard::take_from_bytes(&table.attachment()?.descriptor).ok()?;
-        // A descriptor from the previous format of a store's folder ends here.
-        let rebuilt_at = if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
-        Some(IndexDescriptor { generation, answers_since, definition, rebuilt_at })
+        // A descriptor from an earlier format of a store's folder ends before one of these.
+        let (rebuilt_at, rest) =
+            if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest).ok()? };
+        let source_options =
+            if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
+        Some(IndexDescriptor { generation, answers_since, definition, rebuilt_at, source_options })
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -103,14 +108,14 @@ pub fn stale_marking(database: &Database, generation: Generation) -> CommitRecor
     let mut transaction = Transaction::begin(database, "marking an index as stale");
     for table in database.tables() {
         if let Some(entry) = catalogue_entry(&table).filter(|entry| entry.generation == generation)
-            && let Some(IndexDescriptor { definition, .. }) = IndexDescriptor::of(&table)
+            && let Some(index) = IndexDescriptor::of(&table)
         {
             let answers_since = Some(entry.since);
             let stale = IndexDescriptor {
                 generation: NO_GENERATION,
                 answers_since,
-                definition,
                 rebuilt_at: None,
+                ..index
             };
             transaction.attach(&table, Some(stale.to_bytes()));
         }
@@ -158,19 +163,31 @@ pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> 
     Ok(definition)
 }
 
-/// Reads the body of `rebuild_index`, for an index that has the definition `former`.
+/// The [`IndexDescriptor::source_options`] of a whole body.
+pub fn source_options(body: &str) -> Result<Option<String>> {
+    let body = query::read_object(body)?;
+    Ok(body.get("mappings").and_then(|it| it.get("_source")).map(ToString::to_string))
+}
+
+/// Reads the body of `rebuild_index`. Returns the new definition, and its options of `_source`.
 pub fn merge_definition(
     schema: &Schema,
-    former: &IndexDefinition,
+    index: &IndexDescriptor,
     body: &str,
-) -> Result<IndexDefinition> {
-    let printed = query::body_json(former).to_string();
-    let mut merged = parse_definition(schema, &query::merge_bodies(&printed, body)?.body)?;
+) -> Result<(IndexDefinition, Option<String>)> {
+    let former = &index.definition;
+    let mut printed = query::body_json(former);
+    if let Some(options) = &index.source_options {
+        printed["mappings"]["_source"] = options.parse().expect("it was printed from JSON");
+    }
+    let printed = printed.to_string();
+    let whole = query::merge_bodies(&printed, body)?.body;
+    let mut merged = parse_definition(schema, &whole)?;
     // Printing may reorder the fields, and open snapshots can be searched only by an equal mapping.
     if parse_definition(schema, &printed).is_ok_and(|it| it.mapping == merged.mapping) {
         merged.mapping = former.mapping.clone();
     }
-    Ok(merged)
+    Ok((merged, source_options(&whole)?))
 }
 
 fn column_type(kind: rows::ColumnType) -> ColumnType {

@@ -189,6 +189,7 @@ impl IndexBuild {
             answers_since: None,
             definition,
             rebuilt_at: None,
+            source_options: None,
         }
     }
 }

@@ -15,6 +15,7 @@ use super::index_build::IndexBuild;
 use super::{StoreTransaction, oracle_scan};
 use crate::index_descriptor::{
     IndexDescriptor, Projection, catalogue_entry, merge_definition, parse_definition,
+    source_options,
 };
 use crate::leader::ExportedSnapshot;
 
@@ -31,6 +32,7 @@ impl StoreTransaction {
     ) -> Result<()> {
         let table = transaction.open_to_attach(name).await?;
         let definition = parse_definition(table.schema(), body)?;
+        let source_options = source_options(body)?;
         if table.attachment().is_some() {
             return Err(SqlState::DUPLICATE_TABLE.because(format!(
                 "index [{name}] already exists; call snapdex.rebuild_index to replace it"
@@ -39,7 +41,8 @@ impl StoreTransaction {
         let StoreTransaction { leader, forwarder, .. } = self;
         let build =
             IndexBuild::run(leader, &table, definition, transaction, forwarder, notices).await?;
-        transaction.attach(&table, Some(build.descriptor().to_bytes()));
+        let descriptor = IndexDescriptor { source_options, ..build.descriptor() };
+        transaction.attach(&table, Some(descriptor.to_bytes()));
         self.builds.push(build);
         Ok(())
     }
@@ -55,9 +58,9 @@ impl StoreTransaction {
     ) -> Result<()> {
         let table = transaction.open_to_attach(name).await?;
         let old = IndexDescriptor::of(&table).ok_or_else(|| no_index(name))?;
-        let mut definition = match body {
-            Some(body) => merge_definition(table.schema(), &old.definition, body)?,
-            None => IndexDefinition::clone(&old.definition),
+        let (mut definition, source_options) = match body {
+            Some(body) => merge_definition(table.schema(), &old, body)?,
+            None => (IndexDefinition::clone(&old.definition), old.source_options.clone()),
         };
         definition.mapping.make_current();
         // A search at one snapshot must always give the same answer. So a generation with a
@@ -70,7 +73,8 @@ impl StoreTransaction {
         let rebuilt_at =
             was_committed.then(|| mvcc::Position(build.backfill_snapshot.position().0));
         let answers_since = rebuilt_at.filter(|_| answers_alike);
-        let descriptor = IndexDescriptor { answers_since, rebuilt_at, ..build.descriptor() };
+        let descriptor =
+            IndexDescriptor { answers_since, rebuilt_at, source_options, ..build.descriptor() };
         transaction.attach(&table, Some(descriptor.to_bytes()));
         self.builds.push(build);
         Ok(())
