@@ -45,5 +45,6 @@ So every such definition needs a body. None of these was built.
 - A partial dump from before a renaming needs a body, and so does each index after the connector's schema has been emptied.
 - The extension's rows have another header, which cb9dfb1e cannot read. Earlier rows are read as they are, and a worker adds what they lack.
 - The data of a dump that has no marks, or of a view from before this rule, passes for a full dump if `pg_restore` loads it with several jobs.
-- The bodies of the functions that a view calls are not compared.
+- A function's body is compared as a text. One that prints otherwise after a restore, as `BETWEEN` may, makes its view need a body, unless one session restores both the view and its definition.
+- A function's settings, a composite type, and a text search configuration are not compared.
 - [One history](bugs/namesake-marked-while-the-connector-was-down.md) still leaks with the connector.

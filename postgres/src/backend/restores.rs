@@ -53,7 +53,7 @@ pub fn suspend(table: TableId) {
     announcements::amend_row(table, |row, _| *row = row.clone().unbuilt());
 }
 
-/// Renews the records of the indexed views whose texts a DDL command may just have changed, so that any
+/// Renews the records of the indexed views whose texts or functions a DDL command may just have changed, so that any
 /// dump has them. It passes over a view whose tables another transaction has locked against readers.
 pub fn follow_views() {
     if pg::is_nested_in_alteration() {
@@ -67,7 +67,7 @@ pub fn follow_views() {
             let is_free = view.base_tables().iter().all(|it| it.try_lock(LockMode::Read));
             is_free.then(|| ViewRecord::of(&view))
         };
-        if (pg::is_renaming() || index.is_locked())
+        if (pg::is_renaming() || announcements::has_redefinition() || index.is_locked())
             && let Some(former) = catalogue::stored(id).and_then(|(row, _)| row.header.view)
             && let Some(present) = pg::without_keeping_locks(read).filter(|it| *it != former)
         {

@@ -252,10 +252,10 @@ fn check(options: Options, seed: u64) -> Result<()> {
 
 #[test]
 fn the_extension_keeps_a_definition_through_a_random_history() -> Result<()> {
-    seeds(1..2).try_for_each(|seed| check(Cluster::options().postgres(), seed))
+    seeds(1..3).try_for_each(|seed| check(Cluster::options().postgres(), seed))
 }
 
 #[test]
 fn the_connector_keeps_a_definition_through_a_random_history() -> Result<()> {
-    seeds(1..2).try_for_each(|seed| check(Cluster::options().managed(), seed))
+    seeds(1..3).try_for_each(|seed| check(Cluster::options().managed(), seed))
 }

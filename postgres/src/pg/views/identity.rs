@@ -110,6 +110,13 @@ pub(super) fn selected_columns(view: TableId, snapshot: &Snapshot) -> BTreeSet<(
     columns.map(|(_, table, number)| (TableId(table.into()), number)).collect()
 }
 
+/// The functions that a view's query calls, even through others, apart from PostgreSQL's own.
+pub(super) fn called_functions(view: TableId, snapshot: &Snapshot) -> Vec<Dependency> {
+    let named = Dependency::of(PG_REWRITE.into(), rule_id(view, snapshot), snapshot);
+    let all = Dependency::closure(named, snapshot).into_iter();
+    all.filter(|it| it.kind == DependencyKind::Function).collect()
+}
+
 /// Whether some of these columns are unique at every instant.
 pub(super) fn has_unique_key(
     table: TableId,

@@ -1,23 +1,30 @@
-//! A view's query as SQL, and the columns that it reads. A restore changes every OID, and keeps these.
+//! A view's query as SQL, and the columns and functions that it uses. A restore changes every OID, and keeps these.
 
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 
 use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
 use pgrx::pg_sys;
+use snapdex_protocol::stable_hash;
 use snapdex_relay::column_marks::MarkedColumn;
 
-use super::identity::selected_columns;
+use super::identity::{called_functions, selected_columns};
 use super::node::Node;
 use crate::pg::lock::unless_it_fails;
-use crate::pg::{Snapshot, Table, c_string, elements, string, transaction, without_keeping_locks};
+use crate::pg::{
+    Dependency, Snapshot, Table, c_string, elements, string, transaction, without_keeping_locks,
+};
 
-/// With these, a query's text means the same in every session.
-const SETTINGS: [(&CStr, &CStr); 6] = [
+/// With these, a text is the same, and means the same, in every session.
+const SETTINGS: [(&CStr, &CStr); 9] = [
     (c"search_path", c"pg_catalog, pg_temp"),
     (c"datestyle", c"ISO"),
     (c"intervalstyle", c"postgres"),
     (c"extra_float_digits", c"3"),
     (c"array_nulls", c"on"),
+    (c"timezone", c"GMT"),
+    (c"bytea_output", c"hex"),
+    (c"quote_all_identifiers", c"off"),
     (c"standard_conforming_strings", c"on"),
 ];
 
@@ -37,6 +44,21 @@ impl Table {
         with_settings(|| unsafe { print(query) })
     }
 
+    /// A digest of the body of each function that the view calls, by its qualified name. An index
+    /// computes with none whose body is a string, so those are left out.
+    pub fn function_bodies(&self) -> BTreeMap<String, u64> {
+        // SAFETY: both take any OID. The first returns a string, and the second a text or NULL.
+        let describe = |it: Dependency| unsafe {
+            let id = pg_sys::Oid::from(it.id);
+            let name = string(pg_sys::format_procedure_qualified(id))?;
+            let body: Option<Vec<u8>> =
+                pgrx::direct_function_call(pg_sys::pg_get_function_sqlbody, &[Some(id.into())]);
+            Some((name, stable_hash(&body?)))
+        };
+        let functions = called_functions(self.id(), &Snapshot::latest());
+        with_settings(|| functions.into_iter().filter_map(describe).collect())
+    }
+
     /// The columns that the view reads anywhere in its query, sorted by their qualified names.
     pub fn read_columns(&self) -> Vec<MarkedColumn> {
         let named = selected_columns(self.id(), &Snapshot::latest());
@@ -50,8 +72,8 @@ impl Table {
             let table_name = table.id().qualified_name();
             Vec::from_iter(read.map(|(_, (name, mark))| (format!("{table_name}.{name}"), mark)))
         };
-        let tables = self.base_tables().into_iter();
-        let mut all = Vec::from_iter(tables.filter_map(|id| Table::peek(id, columns_of)).flatten());
+        let tables = self.base_tables().into_iter().filter_map(|id| Table::peek(id, columns_of));
+        let mut all = with_settings(|| Vec::from_iter(tables.flatten()));
         all.sort_unstable();
         all
     }

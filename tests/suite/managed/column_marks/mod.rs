@@ -247,7 +247,10 @@ fn of_a_partitioned_table(cluster: &Cluster) -> Result<()> {
     // PostgreSQL refuses to drop a partition's own key.
     run(cluster, "sed -i '/DROP CONSTRAINT parted_all_pkey/d' dump")?;
     table.restore("dump")?;
-    table.expect("public", "public")
+    table.expect("public", "public")?;
+    table.alter(&["DROP note", "RENAME public TO note"])?;
+    table.restore("dump")?;
+    table.expect_refusal()
 }
 
 fn from_before_the_index(cluster: &Cluster) -> Result<()> {

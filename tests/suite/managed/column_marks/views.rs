@@ -71,6 +71,24 @@ fn the_same_query_of_other_columns_shows_nothing() -> Result<()> {
 }
 
 #[test]
+fn the_same_query_with_another_function_shows_nothing() -> Result<()> {
+    let cluster = with_base()?;
+    let mut sql = cluster.sql()?;
+    let dump = |file| run(&cluster, &format!(r#"pg_dump -Fc -n public "$DB" -f {file}"#));
+    let restore = |file| run(&cluster, &format!(r#"pg_restore --clean -n public -d "$DB" {file}"#));
+    let define = "CREATE OR REPLACE FUNCTION is_listed(text) RETURNS bool IMMUTABLE RETURN";
+    sql.run(&format!("{define} true"))?;
+    let view = index_view(&cluster, "SELECT id, note FROM base WHERE is_listed(state)")?;
+    dump("older")?;
+    sql.run(&format!("{define} $1 <> ''"))?;
+    dump("fresh")?;
+    restore("older")?;
+    view.expect_refusal_for("public.is_listed(pg_catalog.text) has another body")?;
+    restore("fresh")?;
+    view.expect("note", "note")
+}
+
+#[test]
 fn a_fresh_dump_needs_no_body() -> Result<()> {
     let cluster = with_base()?;
     let mut sql = cluster.sql()?;
