@@ -70,7 +70,8 @@ pub enum Call {
     /// Whether all changes so far were passed on: `()`.
     Check,
     /// Makes the writer's changes durable, and leaves its outcome to the WAL: `Option<Commit>`.
-    Prepare(RolledBackCommands),
+    /// The backend waits for so long.
+    Prepare(RolledBackCommands, Duration),
     /// Makes sure that the shards still have a prepared transaction's changes: `()`.
     Resume(Xid),
     /// The generation that answered, and the response's JSON: `(Generation, String)`.

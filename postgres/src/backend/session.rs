@@ -263,7 +263,7 @@ impl BackendSession {
             let rolled_back = self.transaction.commands.rolled_back();
             rolled_back.expect_short()?;
             let left = timeout.saturating_sub(began.elapsed());
-            commit = self.connection()?.call_within(Call::Prepare(rolled_back), left)?;
+            commit = self.connection()?.call_within(Call::Prepare(rolled_back, left), left)?;
         }
         if commit.is_some() || self.confirm_if_indexed(began + timeout)? {
             match ending {

@@ -184,7 +184,9 @@ impl RelaySession {
             }
             Call::Allowance => frame(number, self.link().map(Link::rewind_allowance)),
             Call::Check => frame(number, self.check()),
-            Call::Prepare(rolled_back) => frame(number, self.prepare(rolled_back).await),
+            Call::Prepare(rolled_back, timeout) => {
+                frame(number, self.prepare(rolled_back, timeout).await)
+            }
             Call::Resume(xid) => frame(number, writer::resume(&self.relay, xid).await),
             Call::Search { target, text_order, view, body } => {
                 let answer = self.search(number, target, text_order, view, body.into()).await;
@@ -285,7 +287,11 @@ impl RelaySession {
         self.backfill.as_ref().map(|_| ()).map_err(Error::clone)
     }
 
-    async fn prepare(&mut self, rolled_back: RolledBackCommands) -> Result<Option<Commit>> {
+    async fn prepare(
+        &mut self,
+        rolled_back: RolledBackCommands,
+        timeout: Duration,
+    ) -> Result<Option<Commit>> {
         if let Some(builder) = self.builder.filter(|&builder| builder == self.xid) {
             self.relay
                 .ask(move |main_thread| main_thread.generations.begin_commit(builder))
@@ -293,7 +299,10 @@ impl RelaySession {
         }
         self.complete_writer()?;
         match std::mem::replace(&mut self.writer, Ok(None))? {
-            Some(writer) => writer.prepare(&self.relay, rolled_back).await,
+            Some(mut writer) => {
+                writer.commit_within(timeout);
+                writer.prepare(&self.relay, rolled_back).await
+            }
             None => Ok(None),
         }
     }

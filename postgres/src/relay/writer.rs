@@ -1,6 +1,7 @@
 //! Passing one transaction's changes to the link, from its backend or from its spool.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdex_link::{Index, Link, Transaction};
 use snapdex_mvcc::{Command, Commit, Generation, OwnChanges, RolledBackCommands};
@@ -62,6 +63,11 @@ impl Writer {
         rewinds: Vec<Command>,
     ) -> Option<OwnChanges> {
         self.transaction.own(command).map(|own| OwnChanges { rolled_back: hidden, rewinds, ..own })
+    }
+
+    /// Says how long its backend will wait for [`prepare`](Self::prepare).
+    pub fn commit_within(&mut self, timeout: Duration) {
+        self.transaction.commit_within(timeout);
     }
 
     /// Waits until the writer's changes are durable, and returns its record for the feed. The main

@@ -49,6 +49,7 @@ pub struct Transaction {
     /// What it has sent since. A costly row counts as more.
     in_flight_bytes: usize,
     refusal_cost: RefusalCost,
+    max_indexing_wait: Duration,
 }
 
 /// What is lost if one of a writer's rows is refused.
@@ -119,6 +120,7 @@ impl Transaction {
             paced_marks: Vec::new(),
             in_flight_bytes: 0,
             refusal_cost: RefusalCost::Statement,
+            max_indexing_wait: MAX_INDEXING_WAIT,
         }
     }
 
@@ -291,6 +293,12 @@ impl Transaction {
         Ok(Some(commit))
     }
 
+    /// Says that its commit fails after this long. Waiting for indexing, which it can do without, then
+    /// takes only a quarter of that.
+    pub fn commit_within(&mut self, timeout: Duration) {
+        self.max_indexing_wait = MAX_INDEXING_WAIT.min(timeout / 4);
+    }
+
     /// Gives the replicas time to index a bulk writer's changes. Once it has committed, every fresh
     /// search would have to wait for that.
     pub async fn await_indexing(&self) -> Result<()> {
@@ -299,7 +307,7 @@ impl Transaction {
         }
         // It is boxed so that the futures of short commits stay small.
         Box::pin(async {
-            let deadline = tokio::time::Instant::now() + MAX_INDEXING_WAIT;
+            let deadline = tokio::time::Instant::now() + self.max_indexing_wait;
             self.touched.values().for_each(|(stream, serial)| stream.flush(*serial));
             self.durable().await?;
             let marks = self.touched.values();

@@ -31,6 +31,10 @@ const SLICES_PER_WINDOW: usize = 4;
 const MAX_SLICE_BYTES: usize = 256 << 10;
 /// Each poll in vain lets one part in this many of the largest window pass.
 const FLOOR_DIVISOR: usize = 32;
+const MIN_FLOOR_BYTES: usize = 4 << 10;
+/// The same for a stream that a writer waits for, whose rows may all go to it. A backend must get some
+/// 400 KiB through its socket within `snapdex.timeout`.
+const MIN_AWAITED_FLOOR_BYTES: usize = 64 << 10;
 /// However large a row is, it uses up no more than this many further polls' worth.
 const MAX_OVERDRAWN_POLLS: isize = 3;
 const MIN_REST: Duration = Duration::from_millis(4);
@@ -129,7 +133,7 @@ impl ReplicaDebt {
     pub fn add(&self, last: Serial, bytes: usize, limit_bytes: usize) -> bool {
         self.ledger.send_if_modified(|ledger| {
             if ledger.owed_bytes >= ledger.window_bytes {
-                let least = -MAX_OVERDRAWN_POLLS * self.floor_bytes();
+                let least = -MAX_OVERDRAWN_POLLS * self.floor_bytes(true);
                 ledger.floor_bytes = (ledger.floor_bytes - bytes as isize).max(least);
             }
             ledger.window_bytes = limit_bytes.min(match ledger.is_resting {
@@ -147,8 +151,9 @@ impl ReplicaDebt {
         })
     }
 
-    fn floor_bytes(&self) -> isize {
-        (self.windows.max_bytes / FLOOR_DIVISOR) as isize
+    fn floor_bytes(&self, is_awaited: bool) -> isize {
+        let least = if is_awaited { MIN_AWAITED_FLOOR_BYTES } else { MIN_FLOOR_BYTES };
+        (self.windows.max_bytes / FLOOR_DIVISOR).max(least) as isize
     }
 
     /// Asks the replicas about one slice after another. `durable` says how far the stream is that.
@@ -166,13 +171,14 @@ impl ReplicaDebt {
             }
             let answer = poll.ask(oldest, tolerated).await;
             rest = next_rest(rest, self.work == Work::Bulk && answer.searches_wait);
+            let granted = self.floor_bytes(self.ledger.receiver_count() > 0);
             self.ledger.send_modify(|ledger| {
                 ledger.is_resting = !rest.is_zero();
                 match answer.indexed {
                     Some(indexed) if indexed >= oldest => ledger.pay(indexed),
                     Some(indexed) if indexed < durable() => {
-                        let granted = self.floor_bytes();
-                        ledger.floor_bytes = (ledger.floor_bytes + granted).min(granted);
+                        let unspent = ledger.floor_bytes;
+                        ledger.floor_bytes = (unspent + granted).min(granted.max(unspent));
                     }
                     // The shard is down, or slow to reach. Its queue then holds writers back, or fails them.
                     _ => ledger.pay(Serial(u64::MAX)),
@@ -265,7 +271,7 @@ mod tests {
     async fn only_bulk_work_waits_for_merges_and_searches_and_it_never_stops() {
         let merging = || Replicas { backlog: Backlog::Excess, ..fast() };
         let searching = || Replicas { searches_wait: true, ..fast() };
-        assert_eq!(sent_in_bulk(merging()).await, 2);
+        assert_eq!(sent_in_bulk(merging()).await, 4);
         assert!((5..30).contains(&sent_in_bulk(searching()).await));
         for replicas in [merging(), searching()] {
             assert!(sent(ReplicaDebt::urgent(), replicas, 8 << 10).await > 1000);
@@ -274,8 +280,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stuck_replicas_are_sent_little_even_in_large_rows() {
-        assert_eq!(sent_in_bulk(Replicas::default()).await, 2);
+        assert_eq!(sent_in_bulk(Replicas::default()).await, 4);
         assert_eq!(sent(ReplicaDebt::bulk(6, || 1), Replicas::default(), MIB).await, 16);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_floor_does_not_fall_with_the_window() {
+        for debt in [ReplicaDebt::bulk(1, || 16_000), ReplicaDebt::bulk(1000, || 1)] {
+            let merging = Replicas { backlog: Backlog::Excess, ..fast() };
+            assert_eq!(sent(debt, merging, 100).await, 3);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ mod histories;
 mod witness;
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::FutureExt;
 use snapdex_mvcc::{Change, Command, Incarnation, RolledBackCommands, Serial};
@@ -56,6 +57,29 @@ async fn a_link_starts_without_compiling_any_analyser() {
     let mut definition = definition(1);
     definition.mapping = Mapping::plain(PrimaryKey::single("id", KeyType::Int), [title]);
     assert!(!FakeCluster::of(definition).await.index.is_down());
+}
+
+/// These nodes never say that they have indexed anything.
+#[tokio::test]
+async fn a_bulk_commit_waits_for_indexing_only_if_it_has_the_time() {
+    const ROWS: i64 = 700;
+    let mut cluster = FakeCluster::new(1).await;
+    let mut transaction = cluster.link.transaction(1);
+    let acknowledging = async |cluster: &mut FakeCluster| {
+        loop {
+            cluster.delivery().await.acknowledge();
+        }
+    };
+    for key in 0..ROWS {
+        cluster.insert(&mut transaction, key).await.unwrap();
+    }
+    tokio::select! {
+        durable = transaction.durable() => durable.unwrap(),
+        () = acknowledging(&mut cluster) => {}
+    }
+    assert!(transaction.is_bulk() && unconstrained(transaction.prepare()).now_or_never().is_none());
+    transaction.commit_within(Duration::ZERO);
+    assert!(unconstrained(transaction.prepare()).now_or_never().unwrap().unwrap().is_some());
 }
 
 #[tokio::test]
