@@ -79,6 +79,11 @@ fn an_index_that_has_yet_to_get_its_marks_shows_no_namesake() -> Result<()> {
             .sql()?
             .run("BEGIN; LOCK items IN SHARE UPDATE EXCLUSIVE MODE; PREPARE TRANSACTION 'busy'")?;
         upgrade(cluster)?;
+        // The connector queues for that lock too, and could be ahead.
+        let is_managed = cluster.connector().is_some();
+        if is_managed {
+            cluster.kill(CONNECTOR)?;
+        }
         let table = Table { cluster, name: "items" };
         std::thread::scope(|scope| {
             let restoring = scope.spawn(|| table.restore_unseen("older"));
@@ -89,6 +94,9 @@ fn an_index_that_has_yet_to_get_its_marks_shows_no_namesake() -> Result<()> {
             sql.run("COMMIT PREPARED 'busy'")?;
             restoring.join().expect("the restore does not panic")
         })?;
+        if is_managed {
+            cluster.restart(CONNECTOR)?;
+        }
         table.expect_refusal_for("recorded no mark")
     })
 }
