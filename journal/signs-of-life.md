@@ -43,9 +43,11 @@ Three nodes on one loaded machine, with ports limited by `htb`. "Before" is the 
 | the longest pause of short commits beside it | 5 to 24 s, and up to 35 refused | 0.7 s, and none refused |
 | a build of 120 MB by the stand-in | six of six failed | the first succeeds |
 
-The simulation's ports now have a bandwidth, and its sockets a buffer that honours `TCP_NOTSENT_LOWAT` (`--faults narrow-links`). At 10 to 1,000 Mbit/s and up to 300 ms, the traffic was 1.01 to 1.06 times the rows, heartbeats included.
+The simulation's ports now have a bandwidth, and its sockets a buffer that honours `TCP_NOTSENT_LOWAT` (`--faults narrow-links`). At 10 to 1,000 Mbit/s and up to 300 ms, the traffic was 1.01 to 1.06 times the rows, heartbeats included. With the former transport seven of its first eight seeds failed, six of them because a build sent 1.7 to 3.6 times its size.
 
 ## What it cost
+
+None of this has been timed on a fast network.
 
 - A large frame is copied once more at its receiver, and takes a system call for each 32 KiB in place of each 256 KiB.
 - After a change of leader, the first batch waits for an empty one to commit. A follower that was silent gets its entries one round trip later.

@@ -10,6 +10,6 @@ Found by: an independent tester (a model)
 
 **Fix.** Each round trip has a second. A node that asks another to make such a call waits 3 s for it.
 
-**Test.** `a_call_by_address_has_its_limit_for_each_round_trip`.
+**Test.** `a_call_by_address_has_its_limit_for_each_round_trip`. The tester's whole cluster at 220 ms passed too, but no test repeats that, so the longer waits around a claim are not pinned.
 
 **Cost.** A server that answers each step only just in time holds its caller for 4 s. One that is silent still does for a second.
