@@ -88,7 +88,9 @@ impl IndexBuild<'_> {
         backfill::send(connection, &heaps, &snapshot, &definition, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
-        let is_served_meanwhile = retired.is_some() && !table.id().is_locked(LockMode::Share);
+        let mut inputs = heaps.iter().map(|heap| &heap.table).chain([table]);
+        let blocks_writers = inputs.any(|input| input.id().is_locked(LockMode::Share));
+        let is_served_meanwhile = retired.is_some() && !blocks_writers;
         // This can take longer than any one call may.
         let await_ready =
             || Call::AwaitReady(generation, is_served_meanwhile, crate::settings::timeout() / 4);
