@@ -75,6 +75,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [A time of twelve digits in JSON is read as milliseconds](a-time-of-twelve-digits-in-json-is-read-as-milliseconds.md) **(open)**
 - [An enum or an address is ordered by its text in `_id` and between tied buckets](tied-buckets-of-an-enum-are-ordered-by-their-text.md) **(open)**
 - [Searches missed the writes of a standby that was restarted as a primary](standby-restarted-as-a-primary-was-missed.md) **(partly fixed)**
 - [A standby's search missed commits after a segment came from the archive](standby-read-a-replaced-segment.md)
@@ -236,6 +237,15 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Open doors
 
+- [A view with other conditions inherited an index, and published private rows](view-with-other-conditions-inherited-an-index.md)
+- [`/_status` counts a row-secured table's rows for the search key](the-status-counts-a-row-secured-tables-rows-for-the-search-key.md) **(open)**
+- [A restored table's former key showed a private column in `_id`](restored-key-showed-a-private-column.md)
+- [An earlier release's data that several jobs load indexes a view without comparing it](old-dumps-data-goes-by-names.md) **(open)**
+- [A namesake that gets a mark while the connector is down is shown after a restore](namesake-marked-while-the-connector-was-down.md) **(open)**
+- [A dump that was run over a live table moved its marks, and the index showed a private column](dump-moved-the-extensions-marks.md)
+- [A definition without marks showed a private namesake after a restore](definition-without-marks-showed-a-namesake.md)
+- [A copy inherited the index of a table that was dropped while the connector was down](copy-inherited-a-dropped-tables-index.md)
+- [The connector adopted marks that had moved, and a restore showed a private column](connector-adopted-moved-marks.md)
 - [A rebuild that added a field showed the columns that `_source` excluded](rebuild-showed-excluded-columns.md)
 - [A misspelt name in `_source.excludes` was accepted](misspelt-exclusion-was-accepted.md)
 - [`/metrics` counted a row-secured table's rows for anybody](metrics-counted-secured-rows.md)
@@ -244,7 +254,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The changelog's query missed indexes that had been widened](changelog-missed-widened-indexes.md)
 - [`alter_index` let a role past an earlier `REVOKE`](alter-index-passed-a-revoke.md)
 - [A column in `_source.excludes` still shows in sorts, aggregations and `collapse`](a-sort-shows-a-column-that-source-excludes.md) **(open)**
-- [With the connector, a `--schema-only` restore undoes a narrower body that was given while the connector was down](a-schema-only-restore-undoes-a-narrower-body-that-the-connector-never-saw.md) **(open)**
+- [With the connector, a `--schema-only` restore undid a narrower body](a-schema-only-restore-undoes-a-narrower-body-that-the-connector-never-saw.md)
 - [A rebuild with only settings published every column](rebuild-published-private-columns.md)
 - [Two partial mappings showed private columns](partial-mappings-showed-columns.md)
 - [The connector's replication connection ignored `channel_binding=require`](replication-ignored-channel-binding.md)
@@ -341,7 +351,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Every search indexed the outline of a document that was too costly to index](outline-passed-the-memory-limit.md)
 - [One small node failed a view's searches that other replicas could answer](small-node-failed-a-views-searches.md)
 - [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
-- [Merging many large rows took a node past its memory](merge-pinned-all-positions.md) (partly fixed)
+- [Merging many large rows took a node past its memory](merge-pinned-all-positions.md) **(partly fixed)**
 - [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)
 - [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
 - [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)
@@ -352,9 +362,12 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
+- [The watcher's logins piled up behind a lock](watchers-logins-piled-up.md)
+- [After a column's `n_distinct` was set, a full dump restored a stale index](tuning-n-distinct-makes-a-full-dump-restore-a-stale-index.md)
+- [A restart of the accepted successor lets a second promoted host depose it](a-restart-of-the-successor-lets-a-second-promoted-host-depose-it.md) **(open)**
 - [Two searches in one statement can take over 30 s after a bulk load, until the table is analysed](two-searches-in-one-statement-hang-after-a-bulk-load.md) **(open)**
 - [`top_hits` looked up every id again for each bucket](top-hits-looked-up-every-id.md)
-- [The database loses nodes that came back empty at new addresses, at its next restart](the-database-loses-nodes-that-came-back-empty-at-new-addresses.md) **(open)**
+- [The database lost nodes that came back empty at new addresses](the-database-loses-nodes-that-came-back-empty-at-new-addresses.md)
 - [A successor refused writes while the connector dialled the dead primary](successor-waited-while-the-connector-dialled.md)
 - [A successor that failed the connector's check took no write](successor-that-failed-a-check-took-no-write.md)
 - [A successor behind the primary's name took no write while the old primary lived](successor-behind-one-name-took-no-write.md)
@@ -370,23 +383,23 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`pg_repack` of a view's table aborts plain inserts in a deadlock](pg-repack-of-a-views-table-aborts-plain-inserts-in-a-deadlock.md) **(open)**
 - [`pg_repack` locks out a table's readers and writers for a whole rebuild](pg-repack-locks-out-readers-and-writers-for-a-whole-rebuild.md) **(open)**
 - [One large row stopped its shard for good on a slow network](one-large-row-stopped-its-shard.md)
-- [Each index with a long list of synonyms adds a quarter of a second to every election or restart of the database](lists-of-synonyms-stop-all-commits-after-each-election.md) **(open)**
+- [Long lists of synonyms lengthened every election and restart of the database](lists-of-synonyms-stop-all-commits-after-each-election.md)
 - [Health is green before the replicas that `alter_index` adds exist](health-is-green-before-the-added-replicas-exist.md) **(open)**
 - [A copy that was restored without privileges refused the application's writes](copy-without-privileges-refused-writes.md)
 - [A connector that waited on the old primary missed the promotion](connector-waited-on-the-old-primary.md)
 - [After `ATTACH PARTITION` beside a long reader, the connector stalled the table again and again](connector-queued-for-a-whole-table.md)
-- [While the database is cut off from two voters of three, commits go on at a twentieth of their rate](commits-slow-down-while-the-database-is-cut-off-from-two-voters.md) **(open)**
+- [Commits went on at a twentieth of their rate while the database was cut off from two voters of three](commits-slow-down-while-the-database-is-cut-off-from-two-voters.md)
 - [A bulk update over a slow link took its shards down](bulk-update-took-its-shards-down.md)
 - [Sellers' bulk edits put the replicas ever further behind, and no search was answered](bulk-edits-outran-the-replicas.md)
 - [A build over a slow link deposed the store that was building](build-deposed-the-leading-store.md)
 - [`alter_index` of several tables passes the limit on replicas, so that nobody can build an index](alter-index-of-several-tables-passes-the-limit-on-replicas.md) **(open)**
 - [A starved node's 503 on `GET /` turns away clients that read its version first, and fails liveness checks](a-starved-node-turns-away-clients-that-read-its-version-first.md) **(open)**
 - [A standby that was cloned, rewound or stopped while all the nodes were replaced can never take over, unless it gets a new `snapdex.nodes`](a-standby-that-is-cloned-after-the-nodes-were-replaced-can-never-take-over.md) **(open)**
-- [A standby never learns that all the nodes have moved, though the status says that it can take over](a-standby-never-learns-that-the-nodes-have-moved.md) **(open)**
+- [A standby never learnt that all the nodes had moved](a-standby-never-learns-that-the-nodes-have-moved.md)
 - [A quick search can time out while it builds a commoner term's summary](a-small-search-times-out-building-another-terms-summary.md) **(open)**
 - [While a long statement runs, or a standby is down, the searches of a view with a busy shared row all time out, and its disks fill](a-plain-report-stops-the-searches-of-a-view-with-a-busy-shared-row.md) **(open)**
 - [A node that is out of file descriptors sleeps in every larger search](a-node-out-of-files-sleeps-in-every-larger-search.md) **(open)**
-- [A shard's leader that is cut off from the database and from one peer stops all commits, if the other peer is cut off from the database too](a-half-cut-leader-and-one-more-bad-link-stop-everything.md) **(open)**
+- [A half-cut leader and one more bad link stopped all commits](a-half-cut-leader-and-one-more-bad-link-stop-everything.md)
 - [A full dump with a materialized view over a search cannot be restored](a-dump-with-a-materialized-report-cannot-be-restored.md) **(open)**
 - [A drain never ends if an index's replicas are raised meanwhile](a-drain-never-ends-if-replicas-are-raised-meanwhile.md) **(open)**
 - [A distant database never got its epoch back after a restart](a-distant-database-never-gets-its-epoch-back-after-a-restart.md)
@@ -569,6 +582,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [The connector's `wait_for_index` repeated an old error after a later build had succeeded](wait-for-index-repeats-an-old-error-while-the-index-serves.md)
 - [A writer's search got 22023 for another transaction's change](writer-was-blamed-for-anothers-change.md)
 - [With the connector, on PostgreSQL 15.20, widening an unmapped column costs a rebuild](widening-an-unmapped-column-rebuilds-the-index-on-postgresql-15-20.md) **(open)**
 - [`wait_for_index` repeated an old error](wait-for-index-repeated-an-old-error.md)
@@ -586,8 +600,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A restore failed on a trigger that the connector had added](connector-added-a-restores-triggers.md)
 - [`alter_index` beside a shard that was down cost a rebuild](alter-index-beside-a-dead-shard-cost-a-rebuild.md)
 - [`adopt` can report a failure though it has taken effect](adopt-reports-a-failure-though-it-has-taken-effect.md) **(open)**
-- [An open `GRANT` on a column fails a build at its end](a-grant-on-a-column-fails-a-build-at-its-end.md) **(open)**
-- [With the connector, a `GRANT` of a column that has just been added can fail with XX000](a-grant-of-a-new-column-fails-when-the-connector-marks-it.md) **(open)**
+- [An open `GRANT` on a column failed a build at its end](a-grant-on-a-column-fails-a-build-at-its-end.md)
+- [With the connector, a `GRANT` of a column that had just been added could fail](a-grant-of-a-new-column-fails-when-the-connector-marks-it.md)
 - [With the connector, one `UPDATE` by two searches is refused for the rows that it has changed itself, past 20,000](a-bulk-edit-by-two-searches-is-refused-for-its-own-changes.md) **(open)**
 - [Searches that waited for a dead shard overloaded the healthy ones](searches-of-a-dead-shard-overloaded-the-others.md)
 - [Losing one node turned health red, and the status advised `vouch`](lost-node-turned-health-red.md)
@@ -752,6 +766,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Faults of tests
 
+- [The promise checker did not know that a pin ends once its index is gone](test-checker-forgot-that-orphaned-pins-end.md)
 - [The promise checker lacked its selects at pins when it was starved](test-checker-lacked-selects-at-pins.md)
 - [The comparison with the scan took a documented refusal for a failure](test-paged-on-from-tied-rows.md)
 - [The comparison with SQL expected an answer that the connector now refuses](test-began-its-reader-before-a-partition-changed.md)

@@ -10,7 +10,8 @@
 //! [`AwaitIndexing`](snapdex_protocol::to_node::AwaitIndexing).
 //!
 //! A replica that has [lost the feed](super::feed_silence) is not slow, but stopped. Its shard must then
-//! stop too, or the database would have to keep ever more of the feed for it.
+//! stop too, or the database would have to keep ever more of the feed for it. So must that of a replica
+//! which has stalled for any other reason, though only once it is far behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ use super::published_state::PublishedReplicaState;
 const READ_DELAY: Duration = Duration::from_millis(20);
 /// This much is still acknowledged while the replica waits for the feed: some thousands of small commits.
 const MAX_BYTES_WITHOUT_FEED: usize = 1 << 20;
+/// This much is acknowledged while the replica fails to reach an earlier batch.
+const MAX_LEAD_BYTES: usize = 1 << 30;
 /// Decoding gives the network's thread back after this much.
 const BYTES_PER_YIELD: usize = 32 << 10;
 
@@ -46,6 +49,14 @@ pub struct Acknowledger {
     /// One read of the log serves all the batches that wait.
     reading: Arc<Mutex<()>>,
     bytes_without_feed: Arc<AtomicUsize>,
+    lead: Arc<parking_lot::Mutex<LeadOverReplica>>,
+}
+
+/// The batches that have followed one which the replica has yet to apply.
+#[derive(Default)]
+struct LeadOverReplica {
+    log_index: u64,
+    bytes: usize,
 }
 
 /// The stream's progress as of some committed entry, which the replica may not have applied yet.
@@ -73,8 +84,8 @@ impl Acknowledger {
         published: watch::Receiver<PublishedReplicaState>,
         waker: ReplicaWaker,
     ) -> Acknowledger {
-        let (position, reading, bytes_without_feed) = Default::default();
-        Acknowledger { group, published, waker, position, reading, bytes_without_feed }
+        let (position, reading, bytes_without_feed, lead) = Default::default();
+        Acknowledger { group, published, waker, position, reading, bytes_without_feed, lead }
     }
 
     /// Waits until the `proposed` batch is committed, and returns the stream's resulting serial.
@@ -88,6 +99,10 @@ impl Acknowledger {
         let bytes = batch.len();
         drop(batch);
         self.await_feed(bytes).await?;
+        let applied_index = self.published.borrow().log_index;
+        if !self.lead.lock().add(logged.index, bytes, applied_index) {
+            self.applied(logged.index).await.ok_or_else(NotLeader::default)?;
+        }
         self.record(logged.term, Some((logged.index, header)));
 
         let mut position = self.position.subscribe();
@@ -170,6 +185,17 @@ impl Acknowledger {
     }
 }
 
+impl LeadOverReplica {
+    /// Counts a batch, and returns whether it may be acknowledged before it has been applied.
+    fn add(&mut self, log_index: u64, bytes: usize, applied_index: u64) -> bool {
+        if applied_index >= self.log_index {
+            *self = LeadOverReplica { log_index, bytes: 0 };
+        }
+        self.bytes += bytes;
+        self.bytes <= MAX_LEAD_BYTES
+    }
+}
+
 impl BatchHeader {
     /// Decodes the whole batch, because a replica skips a batch that is corrupt anywhere. It does so
     /// one change at a time, which takes little memory.
@@ -248,6 +274,16 @@ mod tests {
         for len in [0, 1, 5, encoded.len() - 1] {
             assert!(BatchHeader::of(&encoded[..len]).await.is_none());
         }
+    }
+
+    #[test]
+    fn a_replica_that_never_goes_on_does_not_fill_the_log() {
+        const BATCH_BYTES: usize = MAX_LEAD_BYTES / 100;
+        let mut lead = LeadOverReplica::default();
+        assert!((51..5000).all(|index| lead.add(index, BATCH_BYTES, index - 50)));
+        let taken = (5000..6000).take_while(|&index| lead.add(index, BATCH_BYTES, 4950)).count();
+        assert!((50..=100).contains(&taken), "{taken}");
+        assert!(lead.add(6000, BATCH_BYTES, 5999));
     }
 
     proptest! {
