@@ -101,6 +101,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Short commits beside bulk work](short-commits-first.md)
 - [Parallel builds, and capture in bulk](parallel-builds.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
+- [A mark may forbid, but never redirect](marks-forbid-and-never-redirect.md)
 - [A failover without a rebuild](failover.md)
 - [One watcher says who the primary is](connector-host-watcher.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)

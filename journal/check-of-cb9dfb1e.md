@@ -26,6 +26,18 @@ Eight runs with the stand-in, the extension on 15 and 17, and the connector had 
 - node-postgres, postgres.js, pgx, asyncpg and pg8000 against the overloaded functions.
 - Patroni by the manual, with the extension and the connector; upgrades from 15ecc4aa and 0a4003d0; point-in-time recovery; `pg_upgrade` to 18; 106 random rounds of changes to the nodes; quotas of CPU.
 
+## Attacks on the fixes
+
+Three more testers (models) then had 30 minutes each with the fixes. They found no lost commit, and no wrong answer in about 80,000 that they checked.
+
+| fixes | finds |
+|---|---|
+| the epoch, memory, the WAL and the connector's watcher | Four regressions, all fixed. The worst was that the watcher's logins piled up behind a lock until the server had no connection left. One older bug is open. |
+| marks and requests | Two regressions and five gaps. What is left of them concerns views in older dumps, and queries such as `{"bool": {}}`, which still match every row. |
+| links and bulk work | Three regressions in the pacing, all fixed. One fix, for `TRUNCATE` of a view's table, has no test. |
+
+They also read each existing test that the fixes had changed. These replacements are weaker than what they replaced: the distant database has only a test of the transport, the sums of doubles and the collapsed `hybrid` only unit tests, and the bound on a leader's lead only a test of its arithmetic. The fixes of their own finds had no further tester.
+
 ## Not tested, and leads
 
 - Not run: a quota of memory, the units under systemd itself, and PostgREST.
