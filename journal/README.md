@@ -127,7 +127,7 @@ in the history, at the commit that its page names. Many things have since been r
 - Every run before `86db9f1a`: [the benchmarks](benchmark-runs.md), and [those on many machines](scaling-runs.md)
 - [Bugs that fault checks found](bugs-found.md)
 - [Long runs of the checks before `86db9f1a`](check-runs.md), and [a verdict on each promise](promise-verdicts.md)
-- [Three independent checks of cb9dfb1e](check-of-cb9dfb1e.md)
+- [Three independent checks of cb9dfb1e](check-of-cb9dfb1e.md), and [what the fixes cost](cost-of-fixes-after-cb9dfb1e.md)
 - [An independent check of keys, restarts and the shorter commit path](check-of-keys-and-restarts.md)
 - [What epochs, the block cache and the new types cost together](cost-of-epochs-and-blocks.md)
 - [Independent checks of the fixes since `0a4003d0`](check-after-0a4003d0.md), and [what those fixes cost](cost-of-one-primary.md)
