@@ -546,6 +546,7 @@ impl RaftDriver {
             // The status is published first, so that a caller that the flush answers sees an
             // up-to-date status.
             running.publish_status(context.me);
+            running.member.hold_proposals(!running.unsynced.has_fair_room_for(0));
             let effects = running.member.flush();
             for (to, envelope) in effects.messages {
                 let begin = || PeerSendQueue { since: Instant::now(), envelopes: Vec::new() };

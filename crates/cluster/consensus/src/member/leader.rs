@@ -284,6 +284,12 @@ impl Member {
         }
     }
 
+    /// Keeps proposals out of the log, while too many entries wait for this member's disk. The followers'
+    /// disks suffice to commit, so nothing else would make the callers wait.
+    pub fn hold_proposals(&mut self, holds: bool) {
+        self.holds_proposals = holds;
+    }
+
     pub fn read_index(&mut self, reply: ReadIndexWaiter) {
         match &mut self.leadership {
             Some(leadership) => leadership.unpolled.push(reply),
@@ -353,7 +359,9 @@ impl Member {
     pub(super) fn flush_leader(&mut self) {
         let acknowledgeable = self.acknowledgeable();
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.log_queued(&mut self.raft);
+        if !self.holds_proposals {
+            leadership.log_queued(&mut self.raft);
+        }
         leadership.settle(&self.raft, acknowledgeable);
         for follower in &mut leadership.followers {
             send_entries(&mut self.raft, follower.id);

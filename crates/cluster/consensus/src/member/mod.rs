@@ -143,6 +143,8 @@ pub struct Member {
     rejections: PendingRejections,
     applied: ApplyProgress,
     unsynced: VecDeque<UnsyncedWrite>,
+    /// See [`Member::hold_proposals`].
+    holds_proposals: bool,
     effects: MemberEffects,
     ticks: u64,
     random: SmallRng,
@@ -233,6 +235,7 @@ impl Member {
             rejections: PendingRejections::default(),
             applied,
             unsynced: VecDeque::new(),
+            holds_proposals: false,
             effects: MemberEffects::default(),
             ticks: 0,
             random: SmallRng::seed_from_u64(boot),
