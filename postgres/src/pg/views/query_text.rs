@@ -44,16 +44,18 @@ impl Table {
         with_settings(|| unsafe { print(query) })
     }
 
-    /// A digest of the body of each function that the view calls, by its qualified name. An index
-    /// computes with none whose body is a string, so those are left out.
+    /// A digest of the body, the arguments' defaults and the strictness of each function that the view calls,
+    /// by its qualified name. An index computes with none whose body is a string, so those are left out.
     pub fn function_bodies(&self) -> BTreeMap<String, u64> {
-        // SAFETY: both take any OID. The first returns a string, and the second a text or NULL.
+        // SAFETY: these take the OID of any function. Those called as from SQL return a text or NULL.
         let describe = |it: Dependency| unsafe {
             let id = pg_sys::Oid::from(it.id);
             let name = string(pg_sys::format_procedure_qualified(id))?;
-            let body: Option<Vec<u8>> =
-                pgrx::direct_function_call(pg_sys::pg_get_function_sqlbody, &[Some(id.into())]);
-            Some((name, stable_hash(&body?)))
+            let print = |part| pgrx::direct_function_call::<Vec<u8>>(part, &[Some(id.into())]);
+            let body = print(pg_sys::pg_get_function_sqlbody)?;
+            let arguments = print(pg_sys::pg_get_function_arguments)?;
+            let is_strict = vec![u8::from(pg_sys::func_strict(id))];
+            Some((name, stable_hash(&[body, arguments, is_strict].join(&0))))
         };
         let functions = called_functions(self.id(), &Snapshot::latest());
         with_settings(|| functions.into_iter().filter_map(describe).collect())

@@ -70,22 +70,38 @@ fn the_same_query_of_other_columns_shows_nothing() -> Result<()> {
     view.expect_refusal_for("also reads [public.base.spare]")
 }
 
-#[test]
-fn the_same_query_with_another_function_shows_nothing() -> Result<()> {
+fn expect_refusal_of_the_older_function(older: &str, newer: &str, name: &str) -> Result<()> {
     let cluster = with_base()?;
     let mut sql = cluster.sql()?;
     let dump = |file| run(&cluster, &format!(r#"pg_dump -Fc -n public "$DB" -f {file}"#));
     let restore = |file| run(&cluster, &format!(r#"pg_restore --clean -n public -d "$DB" {file}"#));
-    let define = "CREATE OR REPLACE FUNCTION is_listed(text) RETURNS bool IMMUTABLE RETURN";
-    sql.run(&format!("{define} true"))?;
+    sql.run(&format!("CREATE FUNCTION is_listed{older}"))?;
     let view = index_view(&cluster, "SELECT id, note FROM base WHERE is_listed(state)")?;
     dump("older")?;
-    sql.run(&format!("{define} $1 <> ''"))?;
+    sql.run(&format!("CREATE OR REPLACE FUNCTION is_listed{newer}"))?;
     dump("fresh")?;
     restore("older")?;
-    view.expect_refusal_for("public.is_listed(pg_catalog.text) has another body")?;
+    view.expect_refusal_for(&format!("public.is_listed({name}) has another body"))?;
     restore("fresh")?;
     view.expect("note", "note")
+}
+
+#[test]
+fn the_same_query_with_another_function_shows_nothing() -> Result<()> {
+    let with = |body| format!("(text) RETURNS bool IMMUTABLE RETURN {body}");
+    expect_refusal_of_the_older_function(&with("true"), &with("$1 <> ''"), "pg_catalog.text")
+}
+
+#[test]
+fn the_same_function_with_another_default_shows_nothing() -> Result<()> {
+    let with = |it| format!("(text, bool = {it}) RETURNS bool IMMUTABLE RETURN $1 <> '' OR $2");
+    expect_refusal_of_the_older_function(&with(true), &with(false), "pg_catalog.text,boolean")
+}
+
+#[test]
+fn the_same_function_without_strictness_shows_nothing() -> Result<()> {
+    let with = |it| format!("(text) RETURNS bool IMMUTABLE {it} RETURN coalesce($1, '') <> '-'");
+    expect_refusal_of_the_older_function(&with(""), &with("STRICT"), "pg_catalog.text")
 }
 
 #[test]
