@@ -74,3 +74,21 @@ fn the_extension_hides_members_under_any_name() -> Result<()> {
 fn the_connector_hides_members_under_any_name() -> Result<()> {
     check_renaming(Cluster::options().managed())
 }
+
+#[test]
+fn a_column_that_becomes_text_is_hidden_with_its_members() -> Result<()> {
+    let cluster = Cluster::options().postgres().nodes(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE t (id bigint PRIMARY KEY, attrs jsonb, note text)")?;
+    sql.run(r#"INSERT INTO t VALUES (1, '{"cost": "PRIVATE"}', 'shown')"#)?;
+    let keyword = json!({"type": "keyword"});
+    let properties =
+        json!({"attrs": keyword, "note": {"type": "text", "fields": {"raw": keyword}}});
+    let source = json!({"excludes": ["attrs.cost", "note.*"]});
+    let body = json!({"mappings": {"properties": properties, "_source": source}});
+    build(&cluster, &mut sql, "create_index", body)?;
+    sql.run("ALTER TABLE t ALTER attrs TYPE text")?;
+    let response = wait_for("an answer", || cluster.http(0).search("t", "{}"))?;
+    assert_eq!(response["hits"]["hits"][0]["_source"], json!({"note": "shown"}));
+    Ok(())
+}

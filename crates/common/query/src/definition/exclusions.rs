@@ -5,7 +5,7 @@ use std::sync::Arc;
 use snapdex_schema::{Column, ColumnId, Field, Mapping, Origin, Result};
 
 use crate::json::read_object;
-use crate::options::{JsonOptions, list};
+use crate::options::{JsonOptions, fits, list};
 use crate::source::{SourceFilter, leads_into, source_patterns};
 
 /// Records the `includes` and `excludes` among these options in the mapping.
@@ -24,6 +24,15 @@ pub fn apply(source: JsonOptions, mapping: &mut Mapping) -> Result<()> {
                     mapping.fields.push(Field::hidden_member(pattern, origin));
                 }
             }
+        }
+        // A column that was JSON may have become text, which has the hidden members in it.
+        let is_of_member = |pattern: &&str| {
+            let columns = mapping.columns.iter().map(|it| &it.name);
+            let mut names = columns.chain(mapping.fields.iter().map(|it| &it.name));
+            leads_into(pattern, &column.name) && !names.any(|name| fits(pattern, name))
+        };
+        if !column.kind.is_json() && of_columns.iter().any(is_of_member) {
+            of_columns.push(&column.name);
         }
         match Arc::new(SourceFilter::new(&includes, &of_columns)).choose(id, column) {
             Some(shown) if shown.is_whole() => {}
