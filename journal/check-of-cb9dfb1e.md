@@ -36,7 +36,9 @@ Three more testers (models) then had 30 minutes each with the fixes. They found 
 | marks and requests | Two regressions and five gaps. What is left of them concerns views in older dumps, and queries such as `{"bool": {}}`, which still match every row. |
 | links and bulk work | Three regressions in the pacing, all fixed. One fix, for `TRUNCATE` of a view's table, has no test. |
 
-They also read each existing test that the fixes had changed. These replacements are weaker than what they replaced: the distant database has only a test of the transport, the sums of doubles and the collapsed `hybrid` only unit tests, and the bound on a leader's lead only a test of its arithmetic. The fixes of their own finds had no further tester.
+They also read each existing test that the fixes had changed. These replacements are weaker than what they replaced: the distant database has only a test of the transport, the sums of doubles and the collapsed `hybrid` only unit tests, and the bound on a leader's lead only a test of its arithmetic.
+
+A fourth tester attacked the fixes of their finds. It found three leaks, of which two are fixed, and two regressions with views, which are open. It judged two more changed tests narrower: the connector's lock is no longer tried beside a running connector, and a stream's test records progress by itself. The fixes of its finds, and the hold on a leader's proposals, had no further tester.
 
 ## Not tested, and leads
 

@@ -52,5 +52,7 @@ The runs are too noisy to say what a first build or a short commit costs.
 That a leader could acknowledge whatever its replica does. One that [has lost the feed](../crates/cluster/node/src/shards/feed_silence.rs) then took commits for ever, and the database would have kept all their feed.
 An existing test caught it. Such a leader now stops after 1 MiB. An independent tester (a model) saw that the old bound of 1 GiB had gone too, for a replica that stalls for any other reason. That is back, as 1 GiB beyond a batch that the replica has yet to apply. Only its arithmetic has a test.
 
+Waiting for the replica had also kept a leader from outrunning its own disk. Without that, one whose disk hung queued 100 MiB in the second before it stepped down. An existing test caught it, but only on an idle machine. A leader now holds proposals while its unsynced entries have used up their share, as a follower drops appends.
+
 An independent tester (a model) found two more. A floor in proportion to the window was 1 KiB a second beside a `path_hierarchy` tokenizer, so an update timed out during one slow merge. A stream that a writer waits for now gets 64 KiB.
 And a commit's wait for indexing could outlast a `statement_timeout` of 2 s, though its changes were durable. It now takes a quarter of the timeout at most.

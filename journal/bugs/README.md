@@ -237,6 +237,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Open doors
 
+- [The stand-in has forgotten the `_source` patterns of an index from an earlier release](upgraded-stand-in-forgets-source-patterns.md) **(open)**
+- [A JSON column that became `text` showed its hidden members](json-column-became-text-and-showed-its-members.md)
 - [A view with other conditions inherited an index, and published private rows](view-with-other-conditions-inherited-an-index.md)
 - [`/_status` counts a row-secured table's rows for the search key](the-status-counts-a-row-secured-tables-rows-for-the-search-key.md) **(open)**
 - [A restored table's former key showed a private column in `_id`](restored-key-showed-a-private-column.md)
@@ -362,6 +364,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
+- [Renaming a view's function deadlocks with a renaming of its table's column](renamings-of-one-view-deadlock.md) **(open)**
+- [A fresh full dump that several jobs restore leaves a view's index stale](parallel-restore-leaves-a-view-stale.md) **(open)**
 - [The watcher's logins piled up behind a lock](watchers-logins-piled-up.md)
 - [After a column's `n_distinct` was set, a full dump restored a stale index](tuning-n-distinct-makes-a-full-dump-restore-a-stale-index.md)
 - [A restart of the accepted successor lets a second promoted host depose it](a-restart-of-the-successor-lets-a-second-promoted-host-depose-it.md) **(open)**

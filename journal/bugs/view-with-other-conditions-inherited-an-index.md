@@ -8,7 +8,7 @@ Found by: an independent tester (a model)
 
 **Cause.** Only the marks of the columns behind the mapped ones were compared.
 
-**Fix.** The index records the view's query and the mark of every column that it reads, and a new view needs both. A tester then hid the condition in a function, so it needs their bodies too. The record follows renamings. At first a loaded definition was trusted if its session had created any relation, or had several jobs. A tester leaked through both, so it is now compared unless that session has made this very view.
+**Fix.** The index records the view's query and the mark of every column that it reads, and a new view needs both. A tester then hid the condition in a function, so it needs their bodies too, and another hid it in an argument's default and in `STRICT`, so it needs those. The record follows renamings. At first a loaded definition was trusted if its session had created any relation, or had several jobs. A tester leaked through both, so it is now compared unless that session has made this very view.
 
 **Test.** `managed::column_marks::views`.
 
