@@ -39,24 +39,24 @@ pub fn excuses(record: &RunHistory, read: &RecordedRead, refusal: &RequestError)
     let taken = read.snapshot.taken.from;
     let answered = read.span.until;
     let meets = |span: &TimeSpan| span.from < answered && taken < span.until;
-    if !refusal.is_no_index() {
-        let is_closed = refusal.is_not_found() && !is_fresh_by_http(read);
-        let is_deposed = record.deposed.contains_key(&read.snapshot.number);
-        let commits = record.takeovers.iter().map(|takeover| &takeover.commit);
-        let is_orphan = record.is_pinned(read) && commits.chain(&record.rebuilds).any(meets);
-        return is_closed
-            && (is_deposed
-                || record.recoveries.iter().any(meets)
-                || (is_orphan && idle_time(record, read) >= ORPHANED_PIN_TIMEOUT));
-    }
     let leaves_it_behind = |takeover: &Takeover| {
         let is_older = taken < takeover.built;
         let is_bound = takeover.changes_mapping && is_bound_to_a_mapping(record, read);
         meets(&takeover.commit) && !is_fresh_by_http(read) && (is_older || is_bound)
     };
+    let has_lost_index =
+        record.rebuilds.iter().any(meets) || record.takeovers.iter().any(leaves_it_behind);
+    if !refusal.is_no_index() {
+        let is_closed = refusal.is_not_found() && !is_fresh_by_http(read);
+        let is_deposed = record.deposed.contains_key(&read.snapshot.number);
+        let is_orphan = record.is_pinned(read) && has_lost_index;
+        return is_closed
+            && (is_deposed
+                || record.recoveries.iter().any(meets)
+                || (is_orphan && idle_time(record, read) >= ORPHANED_PIN_TIMEOUT));
+    }
     // A plain `SELECT` needs no index.
-    read.via != ReadChannel::Select
-        && (record.rebuilds.iter().any(meets) || record.takeovers.iter().any(leaves_it_behind))
+    read.via != ReadChannel::Select && has_lost_index
 }
 
 /// The longest that the pin of `read` can have gone without use before it.

@@ -36,12 +36,15 @@ impl Filter {
         let optional = draw(&[0, 2, 3]);
         let json = |filters: &[Filter]| Value::from_iter(filters.iter().map(|it| it.json.clone()));
         let mut clauses = json!({"filter": json(&required), "must_not": json(&forbidden)});
+        // An empty `should` is refused unless something else is required.
+        if !optional.is_empty() || !required.is_empty() {
+            clauses["should"] = json(&optional);
+        }
         let mut conditions = vec!["true".to_owned()];
         conditions.extend(required.iter().map(|it| it.sql.clone()));
         conditions.extend(forbidden.iter().map(|it| format!("NOT {}", it.sql)));
         if !optional.is_empty() {
             let least = random.random_range(1..=2);
-            clauses["should"] = json(&optional);
             clauses["minimum_should_match"] = least.into();
             let counts = Vec::from_iter(optional.iter().map(|it| format!("({})::integer", it.sql)));
             conditions.push(format!("{} >= {least}", counts.join(" + ")));
